@@ -3,7 +3,8 @@ VERSION ?= $(shell git describe --tags --always 2>/dev/null || echo dev)
 LINT_VERSION := v2.16.0
 LINT := $(CURDIR)/bin/tools/$(LINT_VERSION)/golangci-lint
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
-TEST_JOBS ?= $(shell echo $$(($$(nproc 2>/dev/null || echo 2) / 6 + 2)))
+CORE_COUNT := $(shell nproc 2>/dev/null || echo 2)
+TEST_JOBS ?= $(shell echo $$(($(CORE_COUNT) / 6 + 2)))
 BUILD := CGO_ENABLED=0 $(GO) build -trimpath
 MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
@@ -22,9 +23,9 @@ run: build
 test:
 	$(GO) test -count=1 -p $(TEST_JOBS) -timeout 20m ./...
 
-# Skip the packages whose tests start whole networks.
+# Skip the tests that need over about a second. Some packages mostly wait, so more run at a time than there are cores.
 test-short:
-	$(GO) test -short ./...
+	$(GO) test -short -count=1 -p $$((2 * $(CORE_COUNT))) ./...
 
 # Needs a C compiler. Protocol code is single-threaded, so this covers the packages with goroutines.
 test-race:

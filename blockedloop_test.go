@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
 // A trace function that does not return stands for a saturated processor.
 func TestCallsEndAtTheirDeadlineWhileTheEventLoopIsBlocked(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	client, key := pollentest.New(t, pollentest.Options{PeerCount: 1}).NewClient(), pollen.GenerateKey()
 	saved := putValue(t, client, key, "name", "value")

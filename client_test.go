@@ -36,7 +36,7 @@ var sharedNetwork = sync.OnceValue(func() *pollentest.Network {
 })
 
 func TestMain(m *testing.M) {
-	slowtest.Run(m)
+	m.Run()
 	if err := closeSharedNetwork(); err != nil {
 		log.Fatal(err)
 	}
@@ -58,6 +58,7 @@ func receiveResult(t *testing.T, results <-chan pollen.Result) (result pollen.Re
 }
 
 func TestValuesRoundTripBetweenClients(t *testing.T) {
+	slowtest.Skip(t)
 	writer, reader, key := sharedNetwork().NewClient(), sharedNetwork().NewClient(), pollen.GenerateKey()
 	for _, size := range []int{0, 1, 1200, pollen.MaxValueSize} {
 		saved := putValue(t, writer, key, strings.Repeat("n", pollen.MaxNameSize), strings.Repeat("\xff", size))
@@ -160,6 +161,7 @@ func TestBatchKeepsItsOrder(t *testing.T) {
 }
 
 func TestBatchSharesOneDefaultTimeout(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	network := pollentest.New(t, pollentest.Options{PeerCount: 1})
 	require.NoError(t, network.Peers[0].Close())
@@ -203,6 +205,7 @@ func TestTraceEndsWithTheQuorum(t *testing.T) {
 }
 
 func TestOutageIsUnavailableAndNeverNotFound(t *testing.T) {
+	slowtest.Skip(t)
 	network := pollentest.New(t, pollentest.Options{})
 	client := network.NewClient()
 	saved := putValue(t, client, pollen.GenerateKey(), "a", "value")

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestLargeValuesRoundTrip(t *testing.T) {
@@ -85,6 +86,7 @@ func TestLargeValueExpiresWithAllOfItsBlobs(t *testing.T) {
 }
 
 func TestLargeValueThatOutlastsItsLifetimeFails(t *testing.T) {
+	slowtest.Skip(t)
 	source := bytes.NewReader(make([]byte, 2*pollen.MaxValueSize))
 	delayUpload := func(int, int) { time.Sleep(1500 * time.Millisecond) }
 	_, err := sharedNetwork().NewClient().PutLargeValue(t.Context(), pollen.GenerateKey(), source, delayUpload, pollen.WithLifetime(time.Second))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func requireValue(t *testing.T, client *pollen.Client, key *pollen.Key, expected string) {
@@ -155,6 +156,7 @@ func TestConcurrentUpdatesOfOneClientNeedOneAttemptEach(t *testing.T) {
 
 // Each device adds to its own byte of the value, so the result shows how often its changes were applied.
 func TestUpdatesOfSeveralDevicesAreAppliedAsReported(t *testing.T) {
+	slowtest.Skip(t)
 	const deviceCount, updateCount = 4, 15
 	for _, isIdempotent := range []bool{false, true} {
 		key := pollen.GenerateKey()

@@ -12,9 +12,11 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestClientOfAnOlderNetworkGetsBothVersions(t *testing.T) {
+	slowtest.Skip(t)
 	supervisor, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer supervisor.Close()

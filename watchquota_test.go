@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -20,6 +21,7 @@ type endedContext struct {
 func (c endedContext) Err() error { return c.errSource.Err() }
 
 func TestEndedWatchDoesNotCountAgainstTheQuota(t *testing.T) {
+	slowtest.Skip(t)
 	client, err := pollen.Open(pollentest.New(t, pollentest.Options{}).Network, pollen.Options{})
 	require.NoError(t, err)
 	defer client.Close()

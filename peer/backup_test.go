@@ -11,11 +11,13 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/testnet/freeport"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
 
 func TestCopiedDirectoryTakesANewIdentityAndKeepsItsRecords(t *testing.T) {
+	slowtest.Skip(t)
 	supervisorDirectory, original, backup := t.TempDir(), t.TempDir(), t.TempDir()
 	network, err := supervisor.CreateNetwork(supervisorDirectory, filepath.Join(t.TempDir(), "network.toml"),
 		supervisor.Genesis{Address: freeport.FindAddress(t), GenesisPeers: 1, LocalTiming: true})

@@ -14,11 +14,13 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/freeport"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
 
 func TestUnavailableRangeDoesNotFailTheRestOfABatch(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	// Each range goes to a random one of two peers, so both get some.
 	const depth = 5

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/pollentest"
 )
@@ -41,6 +42,7 @@ func ExampleStart() {
 }
 
 func TestDataDirectory(t *testing.T) {
+	slowtest.Skip(t)
 	network := pollentest.New(t, pollentest.Options{PeerCount: 1}).Network
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)

@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/pollentest"
 )
 
 func TestClientOnlyPeerChangesItsSettings(t *testing.T) {
+	slowtest.Skip(t)
 	network := pollentest.New(t, pollentest.Options{}).Network
 	p, err := peer.Start(network, peer.Options{DataDirectory: t.TempDir(), ClientOnly: true})
 	require.NoError(t, err)

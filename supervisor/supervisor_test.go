@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/testnet/freeport"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
@@ -148,6 +149,7 @@ func TestCreateNetworkNeverOverwrites(t *testing.T) {
 }
 
 func TestAPI(t *testing.T) {
+	slowtest.Skip(t)
 	d := startDeployment(t, supervisor.Genesis{})
 	d.requireResponse("GET", "/health/live", 200, "ok")
 	d.requireResponse("GET", "/health/ready", 503, "awaiting_genesis")
@@ -167,6 +169,7 @@ func TestAPI(t *testing.T) {
 }
 
 func TestRestoreFromTheKeyAlone(t *testing.T) {
+	slowtest.Skip(t)
 	d := startDeployment(t, supervisor.Genesis{})
 	d.startPeers(4)
 	saved := d.putValue(pollen.GenerateKey())
@@ -180,6 +183,7 @@ func TestRestoreFromTheKeyAlone(t *testing.T) {
 }
 
 func TestKeyReplacementKeepsTheRecords(t *testing.T) {
+	slowtest.Skip(t)
 	d := startDeployment(t, supervisor.Genesis{})
 	directories := d.startPeers(4)
 	saved := d.putValue(pollen.GenerateKey())
@@ -234,6 +238,7 @@ func TestDiscardedRangeServesOnlyNewWrites(t *testing.T) {
 }
 
 func TestUnregisteredPeerIsNotReady(t *testing.T) {
+	slowtest.Skip(t)
 	d := startDeployment(t, supervisor.Genesis{})
 	directory := d.startPeers(4)[0]
 	d.putValue(pollen.GenerateKey())

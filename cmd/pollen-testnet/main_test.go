@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -37,7 +36,7 @@ func TestMain(m *testing.M) {
 		log.Panicf("%v: %s", err, output)
 	}
 	pollenPath, testnetPath = filepath.Join(directory, "pollen"), filepath.Join(directory, "pollen-testnet")
-	slowtest.Run(m)
+	m.Run()
 }
 
 // runAndExpect returns the combined output of a program that must exit with expectedCode.

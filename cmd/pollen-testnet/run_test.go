@@ -23,6 +23,7 @@ import (
 	"pollen.example/pollen/internal/testnet/check"
 	"pollen.example/pollen/internal/testnet/overlay"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const colluderScenario = "testdata/colluders.toml"
@@ -38,6 +39,7 @@ func listFileNames(t *testing.T, directory string) (names []string) {
 }
 
 func TestRunToleratesColluders(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	directory := t.TempDir()
 	runAndExpect(t, 0, testnetPath, "run", colluderScenario, "--dir", directory)
@@ -54,6 +56,7 @@ func buildMutant(t *testing.T, path, original, replacement string) (program stri
 }
 
 func TestCheckerFlagsABuildWithTooSmallAQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	directory := t.TempDir()
 	historyPath := filepath.Join(directory, "history.jsonl")
@@ -137,6 +140,7 @@ func (r *machineRun) readReport() (report machineReport) {
 }
 
 func TestRunOnSeveralMachines(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	const machineCount, peerCount = 3, 32
 	r := newMachineRun(t, "testdata/machines.toml", machineCount, 1)
@@ -152,6 +156,7 @@ func TestRunOnSeveralMachines(t *testing.T) {
 }
 
 func TestRunLoadsTheKeysOfAMachineLostBeforeGenesis(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	const lostIndex, recordCount = 2, 128
 	r := newMachineRun(t, "testdata/early_loss.toml", 5, 21)
@@ -167,11 +172,13 @@ func TestRunLoadsTheKeysOfAMachineLostBeforeGenesis(t *testing.T) {
 }
 
 func TestRunSurvivesAMachineLostDuringGenesis(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	runAndKillMachine(t, "waiting for the ring", 41)
 }
 
 func TestRunSurvivesAMachineLostDuringThePreload(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	runAndKillMachine(t, "preloading", 31)
 }
@@ -208,6 +215,7 @@ func runAndKillMachine(t *testing.T, progressText string, firstAddress int) {
 }
 
 func TestRunSurvivesAPauseAndARestartOfMachines(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	r := newMachineRun(t, "testdata/machine_faults.toml", 3, 11)
 	restarted, paused := startInBackground(t, r.buildCommand(1)...), startInBackground(t, r.buildCommand(2)...)

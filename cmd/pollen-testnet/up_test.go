@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/localnet"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func startLocalNetwork(t *testing.T, directory string, flags ...string) []localnet.Process {
@@ -69,6 +70,7 @@ func startInBackground(t *testing.T, command ...string) *exec.Cmd {
 }
 
 func TestRecordedCommandRestartsAPeerAndDownFindsIt(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	directory := t.TempDir()
 	processes := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4")
@@ -94,6 +96,7 @@ func TestRecordedCommandRestartsAPeerAndDownFindsIt(t *testing.T) {
 }
 
 func TestUpRestartsAStoppedNetworkWithItsRecords(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	directory := t.TempDir()
 	address := saveGreeting(t, startLocalNetwork(t, directory, "--peers", "1")[1])

@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/archive"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -57,6 +58,7 @@ func describeFiles(t *testing.T, directory string) (descriptions []string) {
 }
 
 func TestExportOfARunningNetwork(t *testing.T) {
+	slowtest.Skip(t)
 	s := newShell(t)
 	networkFile := pollentest.New(t, pollentest.Options{}).File
 	s.environment = append(s.environment, "POLLEN_NETWORK="+networkFile)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -19,6 +20,7 @@ func (s *shell) readHashFile() string {
 }
 
 func TestConditionalCommands(t *testing.T) {
+	slowtest.Skip(t)
 	s := newShell(t)
 	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{PeerCount: 1}).File)
 	address := strings.TrimSpace(s.run(0, "keygen").stdout) + "/a"

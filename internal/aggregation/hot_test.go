@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func signPresence(c *static.Cluster) *record.Record { return c.SignValue("presence", 1) }
@@ -53,6 +54,7 @@ func signAbsence(h *static.HotRing, config *ring.Config, slots ring.Slots, reque
 }
 
 func TestConcurrentReadersMoveToAggregatorsAndStayFresh(t *testing.T) {
+	slowtest.Skip(t)
 	h, saved := static.NewHotRing(t, signPresence)
 	h.LossShare = 0.01
 	readers := make([]*static.Peer, 250)
@@ -86,6 +88,7 @@ func TestConcurrentReadersMoveToAggregatorsAndStayFresh(t *testing.T) {
 }
 
 func TestReaderRejectsFaultyAttestations(t *testing.T) {
+	slowtest.Skip(t)
 	type fixture struct {
 		*static.HotRing
 		old, current *record.Record

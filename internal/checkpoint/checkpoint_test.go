@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
@@ -106,6 +107,7 @@ func (f *fixture) scatterRecords(records []*record.Record) {
 }
 
 func TestDatagramsGrowLinearlyWithTheGroup(t *testing.T) {
+	slowtest.Skip(t)
 	common := syncgroup.SignRecords(t, 2000, 1, 0)
 	for changeCount, maxDatagramsPerMember := range map[int]uint64{0: 30, 30: 200} {
 		for _, size := range []int{16, 32, groupSize} {
@@ -121,6 +123,7 @@ func TestDatagramsGrowLinearlyWithTheGroup(t *testing.T) {
 
 // Of the 43 members that acknowledged, 21 collude and discard the write. Of the 22 honest ones, up to 21 are silent.
 func TestCheckpointKeepsASavedWrite(t *testing.T) {
+	slowtest.Skip(t)
 	old, saved := syncgroup.SignRecords(t, 100, 1, 10), syncgroup.SignRecords(t, 400, 2, 10)
 	for seed, silentCount := range []int{0, 1, 10, faultLimit} {
 		f := newFixture(t, uint64(seed), groupSize, old...)
@@ -140,6 +143,7 @@ func TestCheckpointKeepsASavedWrite(t *testing.T) {
 
 // Updates cannot be pruned, so all members must obtain a large index and many rare records.
 func TestHandoffOfManyPartialUpdatesSendsLittleTwice(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	const updateCount, valueSize = 800, 1000
 	f := newFixture(t, 1, groupSize, syncgroup.SignRecords(t, updateCount, 1, valueSize)...)
@@ -164,6 +168,7 @@ func TestHandoffEndsAlthoughAllCollectorsAreSilent(t *testing.T) {
 }
 
 func TestRecordsOfColludersStayOutOfTheCheckpoint(t *testing.T) {
+	slowtest.Skip(t)
 	f, records := newFixture(t, 1, groupSize), syncgroup.SignRecords(t, 1054, 1, 10)
 	f.scatterRecords(records[:30])
 	syncgroup.PutRecords(f.members[quorum:], records[30:]...)

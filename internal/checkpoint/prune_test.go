@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
@@ -36,6 +37,7 @@ func TestPruningDiscardsWhatAQuorumLacksAndNothingElse(t *testing.T) {
 }
 
 func TestOnlyRunningMembersRefuteAKey(t *testing.T) {
+	slowtest.Skip(t)
 	f, records := newFixture(t, 1, 16), syncgroup.SignRecords(t, 2000, 1, 0)
 	syncgroup.PutRecords(f.members[:1], records...)
 	for _, p := range f.members[11:] {

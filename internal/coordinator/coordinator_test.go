@@ -19,6 +19,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -82,6 +83,7 @@ func growRing(t *testing.T, seed uint64) (c *testNetwork, duration time.Duration
 
 // About one seed in seven exceeds the limit.
 func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
+	slowtest.Skip(t)
 	var duration time.Duration
 	for seed := uint64(1); seed <= 100 && duration <= 3*time.Minute; seed++ {
 		_, duration = growRing(t, seed)
@@ -90,6 +92,7 @@ func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
 }
 
 func TestRingFollowsPopulation(t *testing.T) {
+	slowtest.Skip(t)
 	var c *testNetwork
 	const seedCount = 13
 	var durations []time.Duration

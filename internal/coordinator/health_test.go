@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // startProductionGroup returns a network of one healthy group, with the default intervals.
@@ -38,6 +39,7 @@ func (c *testNetwork) killOldestPeers(count int) {
 }
 
 func TestOutageShowsWithinAMinute(t *testing.T) {
+	slowtest.Skip(t)
 	for index, test := range []struct {
 		groupSize, killedCount int
 		expectedStep           string
@@ -92,6 +94,7 @@ func TestValuesAreUnknownAfterARestart(t *testing.T) {
 }
 
 func TestChurnRaisesNoAlarm(t *testing.T) {
+	slowtest.Skip(t)
 	c := newCluster(t, 24, 1)
 	c.AddPeers(24)
 	c.waitForRing(time.Minute, 2, 8)

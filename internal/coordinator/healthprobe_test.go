@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -72,6 +73,7 @@ func (r *probedRing) countHealthsAfter(duration time.Duration) map[string]int {
 }
 
 func TestProbesFindOneOutageAmong8192Groups(t *testing.T) {
+	slowtest.Skip(t)
 	r := startProbedRing(t, 13)
 	r.failSlots(8192, 6, &message.VoteProbeReply{IsStalled: true, HasNewerConfig: true, SuspectCount: 64})
 	r.failSlots(8192, 2, nil)
@@ -84,6 +86,7 @@ func TestProbesFindOneOutageAmong8192Groups(t *testing.T) {
 }
 
 func TestProbesOfAFailedRingAreLimited(t *testing.T) {
+	slowtest.Skip(t)
 	r := startProbedRing(t, 9)
 	require.Equal(t, 512, r.countHealthsAfter(20 * time.Second)[HealthOK])
 	r.failSlots(512, 64, nil)

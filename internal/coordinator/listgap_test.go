@@ -10,10 +10,12 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The load test of package registrationload cannot require this, because it runs in real time with shortened intervals.
 func TestRestartOfTheSupervisorFailsNoChallengeAndDelaysNoList(t *testing.T) {
+	slowtest.Skip(t)
 	const peerCount, depth = 64, 3
 	c := newCluster(t, peerCount, depth)
 	c.Parameters.Timing = ring.DefaultTiming()

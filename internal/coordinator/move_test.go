@@ -11,10 +11,12 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestMovedSupervisorDoesNotSampleTheFirstPeersThatFindIt(t *testing.T) {
+	slowtest.Skip(t)
 	for name, depth := range map[string]uint8{"intact, one group": 0, "intact": 2, "key alone": 2, "same key, one group": 0, "same key": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 40, depth)

@@ -9,11 +9,13 @@ import (
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The population asks for 16 groups at once. Without rotation in between, the first 8 peers would
 // hold a slot in each.
 func TestSplitsWaitForRotation(t *testing.T) {
+	slowtest.Skip(t)
 	c := newCluster(t, 8, 0)
 	c.Parameters.Timing.ResizeDelay = time.Second
 	c.AddPeers(8)
@@ -37,6 +39,7 @@ func TestSplitsWaitForRotation(t *testing.T) {
 
 // The ring has 1.9 slots per peer from the start, so its merges are due after 20 s.
 func TestStormRestartsTheDelayOfMerges(t *testing.T) {
+	slowtest.Skip(t)
 	c := newCluster(t, 68, 4)
 	c.AddPeers(68)
 	c.waitForRing(10*time.Second, 16, 8)

@@ -10,10 +10,12 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestRestartRelearnsRingBeforeSigningLists(t *testing.T) {
+	slowtest.Skip(t)
 	for _, state := range []string{"intact", "old backup", "backup before genesis", "key alone"} {
 		t.Run(state, func(t *testing.T) {
 			c := newCluster(t, 12, 0)
@@ -69,6 +71,7 @@ func TestGenesisIsDeliveredAfterCrash(t *testing.T) {
 }
 
 func TestCutOffSupervisorDoesNotSampleTheRemainingPeers(t *testing.T) {
+	slowtest.Skip(t)
 	c := newCluster(t, 40, 2)
 	c.AddPeers(40)
 	c.waitForRing(10*time.Second, 4, 8)

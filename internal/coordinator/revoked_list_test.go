@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // loseMembersAfterARevocation revokes the supervisor's key in a ring of 16 groups of 8, and kills lostCount members of the
@@ -50,6 +51,7 @@ func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
 }
 
 func TestMajorityIsRecoveredWithinAMinuteAfterARevocation(t *testing.T) {
+	slowtest.Skip(t)
 	c, prefix := loseMembersAfterARevocation(t, 3)
 	isRecovered := func() bool {
 		return slices.ContainsFunc(c.Supervisor.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix == prefix && proof.Config().Generation > 0 })

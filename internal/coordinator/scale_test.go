@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -41,6 +42,7 @@ func startLargeRing(t *testing.T, depth uint8) (*virtual.Network, *Supervisor) {
 }
 
 func TestStatusOfALargeNetworkIsRefreshedInTheBackground(t *testing.T) {
+	slowtest.Skip(t)
 	clock, s := startLargeRing(t, 9)
 	s.refill.isActive = false
 	peerCount := s.Status().PeerCount
@@ -118,6 +120,7 @@ func (r *challengeResponder) Call(to ring.Contact, _ message.Message, options rp
 }
 
 func TestOnlyALongLossOfConnectivityPausesTheListsOfALargeRing(t *testing.T) {
+	slowtest.Skip(t)
 	clock, s := startLargeRing(t, 10)
 	responder := &challengeResponder{sampler: s.sampler, isCutOff: true}
 	s.sampler.transport, s.refill.isActive = responder, false

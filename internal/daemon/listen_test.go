@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestSmallReceiveBufferLimitIsLogged(t *testing.T) {
@@ -31,6 +32,7 @@ func TestSmallReceiveBufferLimitIsLogged(t *testing.T) {
 }
 
 func TestBlockedSupervisorKeepsMoreDatagramsThanItsReceiveBufferHolds(t *testing.T) {
+	slowtest.Skip(t)
 	const datagramSize, burstLength = 1200, 20
 	const datagramCount = 4 * receiveBufferSize / datagramSize
 	directory, key := t.TempDir(), keyfile.Generate()

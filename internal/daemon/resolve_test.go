@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // lateResolver fails once, and then returns hosts.
@@ -34,6 +35,7 @@ func (r *lateResolver) ResolveHosts(context.Context) (netfile.Hosts, error) {
 }
 
 func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {
+	slowtest.Skip(t)
 	silent, silentAddress, err := listenUDP("127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
@@ -63,6 +65,7 @@ func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {
 }
 
 func TestClientWithASavedUpdateFallsBackToTheShippedHosts(t *testing.T) {
+	slowtest.Skip(t)
 	gone, goneAddress, err := listenUDP("127.0.0.1:0")
 	require.NoError(t, err)
 	defer gone.Close()

@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/savedport"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // failSyncs makes each fsync of the test's goroutine fail with EIO. The thread ends with that goroutine.
@@ -62,6 +63,7 @@ func (w *cancelingWriter) Write(line []byte) (int, error) {
 }
 
 func TestRouteCacheIsSyncedExceptAtTheExit(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	key := keyfile.Generate()
 	supervisor, _, err := listenUDP("127.0.0.1:0")

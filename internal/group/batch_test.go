@@ -11,10 +11,12 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestFailuresShareAnEpoch(t *testing.T) {
+	slowtest.Skip(t)
 	const groupSize = 3 * ring.ListsPerTerm
 	n := startNetwork(t, groupSize+12, groupSize, 0)
 	// The first list comes at a random time, and would end the batch early. The next one is an interval away.
@@ -61,6 +63,7 @@ func TestMembersKeepTheirSlotsThroughAShortSharedOutage(t *testing.T) {
 }
 
 func TestSuccessiveCrashesAreNotASharedOutage(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 90, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const allToAllCount = ring.MaxGroupSize * ring.MaxGroupSize
@@ -24,6 +25,7 @@ func (n *testNetwork) replaceLastMembers(config *ring.Config, timeout time.Durat
 }
 
 func TestEpochCostsFewerUpdatesThanOneAllToAllExchange(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	config, previousCount := n.WaitUntilHealthy(time.Second)[0], n.CountDatagrams("update")
@@ -32,6 +34,7 @@ func TestEpochCostsFewerUpdatesThanOneAllToAllExchange(t *testing.T) {
 }
 
 func TestFailedRoundsCostFewUpdates(t *testing.T) {
+	slowtest.Skip(t)
 	const failedRoundCount = 4
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
@@ -45,6 +48,7 @@ func TestFailedRoundsCostFewUpdates(t *testing.T) {
 }
 
 func TestEpochCompletesWhenAllMonitorsWithholdVotes(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // withholdState makes colluders take part in every decision and recovery, but sign no checkpoint and supply no state.
@@ -47,6 +48,7 @@ func (n *testNetwork) requireRangeServes(prefix keyspace.Prefix) {
 
 // Two of seven members have crashed and two collude, so the half has a quorum for decisions but no honest majority.
 func TestHalfWithoutAnHonestMajorityDoesNotStopItsSiblingByAMerge(t *testing.T) {
+	slowtest.Skip(t)
 	for name, degradedIndex := range map[string]int{"lower half": 0, "upper half": 1} {
 		t.Run(name, func(t *testing.T) {
 			n, configs := startDisjointGroups(t, 2)

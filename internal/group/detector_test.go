@@ -11,10 +11,12 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestRepliesSlowerThanTheProbeTimeoutEvictNobody(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 70, ring.MaxGroupSize, 0, cluster.DisableRotation)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]
@@ -47,6 +49,7 @@ func TestResumedMemberSuspectsNobody(t *testing.T) {
 }
 
 func TestSimultaneousCrashesAreReplacedInOneEpoch(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 90, ring.MaxGroupSize, 0)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]

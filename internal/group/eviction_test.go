@@ -13,11 +13,13 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The attacker has 5% of the peers. It cuts off an honest member until that is replaced, if a colluder would get its
 // slot. That looks like a crash, and skips no candidate.
 func TestAttackerThatCutsOffChosenMembersDoesNotCaptureTheirGroup(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 400, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()

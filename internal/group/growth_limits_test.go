@@ -9,11 +9,13 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // These tests show the open bugs that let a range grow without a limit.
 
 func TestKnownBugNewMemberCopiesTombstonesOfAnyAge(t *testing.T) {
+	slowtest.Skip(t)
 	const tombstoneAge = 5 * 365 * 24 * time.Hour
 	n := startNetwork(t, 5, 4, 0)
 	n.addTombstones(n.ListMembers(n.WaitUntilHealthy(time.Minute)[0]), 100)

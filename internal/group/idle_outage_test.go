@@ -6,10 +6,12 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // An idle group without a quorum does not keep the slots of members that return, because lookups would wait for them.
 func TestIdleGroupWithoutAQuorumServesBeforeItsMembersReturn(t *testing.T) {
+	slowtest.Skip(t)
 	const absence = 50 * time.Second
 	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])

@@ -12,9 +12,11 @@ import (
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/invariant"
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestColluderCannotInjectRecordsThroughStateTransfer(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 16, 0, cluster.ShortenLists, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
 	faulty := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])[0]
 	cluster.CrashPeers([]*testPeer{faulty})

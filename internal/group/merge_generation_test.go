@@ -9,9 +9,11 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestMergeDoesNotOutrankTheRecoveryOfTheUpperHalf(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
@@ -38,6 +40,7 @@ func TestMergeDoesNotOutrankTheRecoveryOfTheUpperHalf(t *testing.T) {
 }
 
 func TestHalvesOfDifferentGenerationsMergeWithoutARecovery(t *testing.T) {
+	slowtest.Skip(t)
 	for name, bits := range map[string]uint64{"lower half is newer": 0, "upper half is newer": 1} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)

@@ -11,9 +11,11 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestHalvesWithoutACommonMemberMergeWithoutARecovery(t *testing.T) {
+	slowtest.Skip(t)
 	for name, lossDuration := range map[string]time.Duration{"no loss": 0, "first notifications lost": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			n, configs := startDisjointGroups(t, 1)
@@ -69,6 +71,7 @@ func TestStalledMergeWithAnUpperHalfThatHasJustMergedIsRecovered(t *testing.T) {
 }
 
 func TestUpperHalfServesAgainAlthoughTheLowerHalfIsLostAfterTheRelease(t *testing.T) {
+	slowtest.Skip(t)
 	for name, isSuccessorLost := range map[string]bool{"lower half": false, "its decided successor": true} {
 		t.Run(name, func(t *testing.T) {
 			n, configs := startDisjointGroups(t, 2)

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -20,6 +21,7 @@ func isCopyRequest(m message.Message) bool {
 }
 
 func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		victimCount int
 		duration    time.Duration
@@ -62,6 +64,7 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 }
 
 func TestEvenPartitionCausesNoCopyAndNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 120, 32, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	configs := n.WaitUntilHealthy(time.Second)
@@ -97,6 +100,7 @@ func TestMemberThatLacksManyRecordsRepairsQuickly(t *testing.T) {
 }
 
 func TestCopiesThatProtectABareQuorumComeFirst(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	n.StoreRecords(members, 1700, 4000)

@@ -9,9 +9,11 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestOrderThatArrivesManyListsLaterStillMatchesAPlan(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 16, 1, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
 	n.RunFor(3 * time.Minute)
 	config := n.WaitUntilHealthy(time.Minute)[0]

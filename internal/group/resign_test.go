@@ -9,11 +9,13 @@ import (
 
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func fillDisk(disk *store.MemoryDisk) { disk.Capacity = 1 }
 
 func TestMembersWithFailedDisksAreReplaced(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		failDisk func(*store.MemoryDisk)
 		timeout  time.Duration

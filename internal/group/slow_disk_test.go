@@ -12,9 +12,11 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestRotationOnVerySlowDisksNeedsNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	for _, commitDuration := range []time.Duration{4 * time.Second, 8 * time.Second, 16 * time.Second} {
 		t.Run(commitDuration.String(), func(t *testing.T) {
 			n := startNetwork(t, 11, 7, 0, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
@@ -33,6 +35,7 @@ func TestRotationOnVerySlowDisksNeedsNoRecovery(t *testing.T) {
 
 // The members with fast disks are a majority, which could request a recovery, but no quorum. The longer commit outlasts the timeout of a stall.
 func TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	for _, commitDuration := range []time.Duration{16 * time.Second, 28 * time.Second} {
 		t.Run(commitDuration.String(), func(t *testing.T) {
 			n := startNetwork(t, 24, 16, 0, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
@@ -51,6 +54,7 @@ func TestRotationBesideASlowMinorityOfDisksNeedsNoRecovery(t *testing.T) {
 
 // Only more than f members can extend the timeouts, because colluders could claim slow disks.
 func TestFewSlowDisksBesideDeadMembersNeedNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 24, 16, 0, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = time.Minute })
 	members := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])
 	for _, peer := range members[:4] {

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // addTombstones restarts peers with tombstoneCount more tombstones on their disks.
@@ -26,6 +27,7 @@ func (n *testNetwork) addTombstones(peers []*testPeer, tombstoneCount int) {
 }
 
 func TestRangeBeyondItsCapInTombstonesKeepsWorking(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 5, 4, 0)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])
 	n.addTombstones(members, int(replica.DefaultLimits().MaxRecordCount))

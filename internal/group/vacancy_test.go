@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // placementAttack is one group of 64 under 15% hourly churn. The attacker has 5% of the samples, and knows the list
@@ -109,6 +110,7 @@ func measureMeanColluders(listCount, evictionsPerList int, mayResign bool) float
 }
 
 func TestAttackerThatSilencesThreeMembersForEachListStaysUnderTwelveColluders(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	mean := measureMeanColluders(400, 3, true)
 	t.Logf("mean colluders: %.2f", mean)
@@ -116,6 +118,7 @@ func TestAttackerThatSilencesThreeMembersForEachListStaysUnderTwelveColluders(t 
 }
 
 func TestTimedResignationsGainUnderFivePercent(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	passive, resigning := measureMeanColluders(4000, 0, false), measureMeanColluders(4000, 0, true)
 	t.Logf("mean colluders: %.2f, and %.2f with resignations", passive, resigning)

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // hiddenMergeRelease withholds and collects the precommits for the yield of one upper half. It also
@@ -101,6 +102,7 @@ func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowe
 }
 
 func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	var request *message.OrderRequest
 	hidden := n.hideMergeRelease(func(m message.Message) bool {
@@ -121,6 +123,7 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 }
 
 func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
@@ -141,6 +144,7 @@ func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
 }
 
 func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	// The previous epoch requested this recovery during its handoff, and the request was delayed.

@@ -10,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
 // The server may notice that a stream has ended only after the request that replaces it.
 func TestWatchWaitsForTheSlotsOfAnEndingWatch(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	body := encodeAddresses(t, slices.Repeat([]string{"self/a"}, 600)...)
 	openWatch := func(ctx context.Context) int {

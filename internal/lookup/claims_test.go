@@ -12,11 +12,13 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // The two nearest monitors vote correctly. As forwarders they send only claim, again and again.
 func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
+	slowtest.Skip(t)
 	measure := func(claim func(own message.Vote) message.Message) time.Duration {
 		c, members, proof, saved := static.StartHomeGroup(t)
 		reader := c.AddReader(proof)

@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -49,6 +50,7 @@ func requireTimelyExpiry(c *static.Cluster, r *record.Record, colluders []*stati
 }
 
 func TestUnsavedVersionExpiresOnTime(t *testing.T) {
+	slowtest.Skip(t)
 	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
 		colluders, honest := static.PickColluders(members)
 		c.StoreRecord(c.SignValue("presence", 1), members)

@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // limitProcessor makes p take cost for each datagram that it receives or sends, and buffer 256.
@@ -74,6 +75,7 @@ func measureGoodput(c *static.Cluster, members []*static.Peer, proof *ring.Proof
 }
 
 func TestOverloadedGroupKeepsServingReads(t *testing.T) {
+	slowtest.Skip(t)
 	limitUpload := func(_ *static.Cluster, p *static.Peer) { p.Endpoint.SetUploadLimit(10_000) }
 	for _, test := range []struct {
 		name                          string
@@ -104,6 +106,7 @@ func TestOverloadedGroupKeepsServingReads(t *testing.T) {
 
 // The uplink of the client is the bottleneck of its reads.
 func TestOverloadedClientKeepsItsGoodput(t *testing.T) {
+	slowtest.Skip(t)
 	measure := func(readRate int) int {
 		c := static.New(t)
 		members := c.AddMembers(16)

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/tracing"
 )
 
@@ -44,6 +45,7 @@ func TestGetWorksInSmallGroups(t *testing.T) {
 
 // The colluders acknowledged the latest write, so only 22 honest members hold it.
 func TestGetIsFreshWithFaultLimitColluders(t *testing.T) {
+	slowtest.Skip(t)
 	signer := static.New(t)
 	old, latest := signer.SignValue("presence", 1), signer.SignValue("presence", 2)
 	forged := *latest
@@ -256,6 +258,7 @@ func TestReopenedRangeServesOnlyItsEra(t *testing.T) {
 }
 
 func TestBurstOfReadsUsesFewQueries(t *testing.T) {
+	slowtest.Skip(t)
 	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
 		const readCount = 300
 		reader, doneCount := c.AddReader(proof), 0
@@ -315,6 +318,7 @@ func TestTraceShowsRejectedAnswers(t *testing.T) {
 }
 
 func TestUnavailableReadCostsAtMostTwoReads(t *testing.T) {
+	slowtest.Skip(t)
 	faults := map[string]func(members []*static.Peer, proof *ring.Proof){
 		"all dead": func(members []*static.Peer, _ *ring.Proof) { static.KillPeers(members) },
 		"half dead": func(members []*static.Peer, _ *ring.Proof) {

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // startUpload writes blobCount full blobs like PutLargeValue, two at a time, and appends their errors to results.
@@ -31,6 +32,7 @@ func startUpload(c *static.Cluster, writer *static.Peer, label, blobCount int, r
 }
 
 func TestLargeValuesDoNotFailSmallPuts(t *testing.T) {
+	slowtest.Skip(t)
 	const uploadCount, blobCount = 3, 36
 	for _, isLoopback := range []bool{true, false} {
 		c := static.New(t)

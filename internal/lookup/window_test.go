@@ -14,9 +14,11 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
+	slowtest.Skip(t)
 	const readCount, busyDuration = 200, 4 * time.Second
 	c, members, proof, _ := static.StartHomeGroup(t)
 	reader, refusalCount, successCount := c.AddReader(proof), 0, 0

@@ -11,10 +11,12 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // Hashes take no virtual time, so the duration of the writes is that of the delays between their slices.
 func TestConcurrentProofsOfWorkLeaveTheEventLoopTimeBetweenAllSlices(t *testing.T) {
+	slowtest.Skip(t)
 	const demandedBits = 17
 	c := static.New(t)
 	members := c.AddMembers(4)

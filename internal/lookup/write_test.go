@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestWriteReachesAllMembersFromFewCopies(t *testing.T) {
@@ -27,6 +28,7 @@ func TestWriteReachesAllMembersFromFewCopies(t *testing.T) {
 }
 
 func TestColludersCannotFailWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for _, vote := range []message.Vote{
 		{Status: message.VotePaused}, {Status: message.VoteSuperseded}, {Status: message.VoteFull}, {Status: message.VoteInvalid},
 		{Status: message.VoteNeedsWork, WorkBits: 255},

@@ -10,10 +10,12 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // A write that fails after some members have stored it lengthens the next handoff.
 func TestOverloadedGroupFinishesTheWritesThatItBegins(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	const duration, writeRate = 20 * time.Second, 40
 	c := static.New(t)

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func buildLargeDraft(index int) record.Record {
@@ -20,6 +21,7 @@ func buildLargeDraft(index int) record.Record {
 }
 
 func TestWriteGoodputSurvivesOverload(t *testing.T) {
+	slowtest.Skip(t)
 	countSavedWrites := func(writesPerSecond int) (savedCount int) {
 		c := static.New(t)
 		writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(10)))

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -50,6 +51,7 @@ func (c *testNetwork) startThief() *ring.Proof {
 }
 
 func TestClientsOnAForgedRouteLearnTheRevocationWithinABound(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	forged := c.startThief()
 	var clients []process

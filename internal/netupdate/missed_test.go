@@ -13,11 +13,13 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // The network has no bootstrap peer that runs, and the only member of the cached route has left.
 func TestPeerThatMissedAKeyReplacementAsksTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	for _, bootstrap := range [][]ring.Contact{nil, {{Address: virtual.MakeAddress(1001)}}} {
 		for _, isClientRole := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d bootstrap peers, client role: %t", len(bootstrap), isClientRole), func(t *testing.T) {

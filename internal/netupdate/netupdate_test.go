@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -26,6 +27,7 @@ func (c *testNetwork) replaceKey() {
 }
 
 func TestOriginalFileWorksAfterKeyReplacement(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	c.replaceKey()
 	c.readAllRecords()
@@ -39,6 +41,7 @@ func TestOriginalFileWorksAfterKeyReplacement(t *testing.T) {
 }
 
 func TestUpdateAddsNoRoundTripToColdLookup(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	measureColdLookups := func(network ring.Network) (total time.Duration) {
 		for index := range recordCount {

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The running cluster stands for the restored network. The later configuration is from between the backup and the restore.
 func TestKeyReplacementExcludesTheConfigurationsThatARestoreHasUndone(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	c.publishKeys(secondKey)
 	latePeer, lateClient := c.startProcess(c.original, true), c.startProcess(c.original, false)

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // listMembers returns the running members of config, those with the fewest slots first and the bootstrap peer last.
@@ -92,6 +93,7 @@ func (c *testNetwork) requireRingServes() {
 }
 
 func TestSignaturesWaitForTheSupervisorsDisk(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	c.SupervisorDisk.Capacity = 1
 	durable := c.Supervisor.Proofs()[0].Base
@@ -105,6 +107,7 @@ func TestSignaturesWaitForTheSupervisorsDisk(t *testing.T) {
 }
 
 func TestRangeReturnsAfterRevocation(t *testing.T) {
+	slowtest.Skip(t)
 	for name, changeGroup := range map[string]func(c *testNetwork) store.Snapshot{
 		"crash after a countersignature": func(c *testNetwork) store.Snapshot {
 			c.replaceMembers(2)
@@ -164,6 +167,7 @@ func TestRangeReturnsAfterRevocation(t *testing.T) {
 }
 
 func TestRecoveredGroupAdmitsMembersAfterRevocation(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	c.replaceMembers(3)
 	c.RunFor(time.Minute)
@@ -242,6 +246,7 @@ func vouchFor(proof *ring.Proof, colluders []process) {
 }
 
 func TestRevokedSignatureProvesNoRival(t *testing.T) {
+	slowtest.Skip(t)
 	signRival := func(_ *ring.Proof, rival *ring.Config, _ []process) *ring.Proof {
 		return ring.Countersign(firstKey, rival)
 	}
@@ -296,6 +301,7 @@ func startClusterFromOutdatedDirectory(t *testing.T) *testNetwork {
 }
 
 func TestDirectoryWithoutCurrentMembersNeedsTheOldKeyOnce(t *testing.T) {
+	slowtest.Skip(t)
 	c := startClusterFromOutdatedDirectory(t)
 	status := c.Supervisor.Status().Groups[0]
 	require.Equal(t, coordinator.HealthUnavailable, status.Health)

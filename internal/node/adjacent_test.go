@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // stallAdjacentRanges takes the quorum of the first stalledCount of four disjoint groups of seven. The supervisor is down,
@@ -48,6 +49,7 @@ func (n *testNetwork) isActive(config *ring.Config) bool {
 }
 
 func TestAdjacentRangesAreRecoveredBeforeAnyCopyEnds(t *testing.T) {
+	slowtest.Skip(t)
 	n, stalled := stallAdjacentRanges(t, 3, 3*time.Minute)
 	timeout := time.Minute
 	for _, config := range slices.Backward(stalled) {
@@ -80,6 +82,7 @@ func giveEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Co
 }
 
 func TestSecondRecoveryOfAnArbiterCarriesItsEarlyOrder(t *testing.T) {
+	slowtest.Skip(t)
 	n, stalled, recovered := giveEarlyOrder(t)
 	var survivors []*testPeer
 	for _, peer := range n.ListMembers(recovered[1]) {
@@ -101,6 +104,7 @@ func TestSecondRecoveryOfAnArbiterCarriesItsEarlyOrder(t *testing.T) {
 }
 
 func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
+	slowtest.Skip(t)
 	n, stalled, recovered := giveEarlyOrder(t)
 	plan := cluster.BuildRecovery(stalled[1], recovered[1])
 	plan.Config.Members = recovered[1].Members
@@ -119,6 +123,7 @@ func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 }
 
 func TestArbiterGivesNoSecondEarlyOrderForARival(t *testing.T) {
+	slowtest.Skip(t)
 	n, stalled, recovered := giveEarlyOrder(t)
 	r := &rivalRequests{testNetwork: n, stalled: stalled[0], other: recovered[1]}
 	r.signRequests()

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // These tests show the open bugs of availability.
@@ -45,6 +46,7 @@ func TestKnownBugLookupsStopUntilAMajorityIsRecovered(t *testing.T) {
 
 // 13 members run, but the 3 that have restarted vote only after they have merged the state of a quorum.
 func TestKnownBugRestartsBesideDeadMembersStopLookups(t *testing.T) {
+	slowtest.Skip(t)
 	n, members := startGroupOf16(t)
 	n.SupervisorHost.Kill()
 	cluster.CrashPeers(members[:3])
@@ -57,6 +59,7 @@ func TestKnownBugRestartsBesideDeadMembersStopLookups(t *testing.T) {
 
 // Five colluders take part in the rotation, but answer no client. A read then needs every honest member of the successor.
 func TestSlowNewMemberCostsNoQuorumBesideSilentColluders(t *testing.T) {
+	slowtest.Skip(t)
 	n, members := startGroupOf16(t)
 	config := n.WaitUntilHealthy(time.Second)[0]
 	spares := n.ListSparePeers(config)

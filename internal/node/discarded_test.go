@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // storeRecord gives peer a record that no other peer holds.
@@ -20,6 +21,7 @@ func (n *testNetwork) storeRecord(peer *testPeer, draft record.Record) *record.R
 }
 
 func TestBlobsAndRevocationsKeepNoDiscardedRange(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableNetwork(t, 10, 4)
 	n.discardRing(n.ListMembers(n.WaitUntilHealthy(time.Second)[0]))
 	released := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])[0]

@@ -10,12 +10,14 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // Each of the next tests breaks one assumption of spec/fence.pml, and shows that the guarantee ends there.
 
 func TestResetAssumesThatTheMembersAreNotConnectedToEachOther(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.resetWithout(0, func(n *testNetwork, peers []*testPeer) func() {
 		isInside := cluster.CollectAddresses(peers)
@@ -27,6 +29,7 @@ func TestResetAssumesThatTheMembersAreNotConnectedToEachOther(t *testing.T) {
 }
 
 func TestResetAssumesThatAPausedMemberHasARunningClock(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.resetWithout(0, func(_ *testNetwork, peers []*testPeer) func() {
 		return stopHosts(peers, (*virtual.Host).SuspendAllClocks)
@@ -36,6 +39,7 @@ func TestResetAssumesThatAPausedMemberHasARunningClock(t *testing.T) {
 
 // The network file is outdated, and the peers that know the reset stay down for longer than the supervisor waits.
 func TestResetAssumesThatANewSupervisorStoreCanRelearnIt(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.resetWithout(0, interruptions["restart"])
 	n.RestoreSupervisor(store.Snapshot{})
@@ -45,6 +49,7 @@ func TestResetAssumesThatANewSupervisorStoreCanRelearnIt(t *testing.T) {
 
 // A disk image, or a directory that the supervisor has left for a copy, passes for the current store.
 func TestResetAssumesThatAnOutdatedSupervisorStoreHasTheNewestNetworkFile(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	original := n.SupervisorDisk.Snapshot()
 	n.resetWithout(0, interruptions["restart"])

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // requireReadOnly expects the only group that runs to serve the saved records, and to refuse a write.
@@ -22,6 +23,7 @@ func (n *testNetwork) requireReadOnly() {
 }
 
 func TestNewcomersDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7)
 	n.resetWithout(6, interruptions["pause"])
 	n.RunFor(time.Minute)
@@ -36,6 +38,7 @@ func TestNewcomersDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
 
 // Such a newcomer has restarted since its invitation, or its learner has expired.
 func TestNewcomersWithoutAnInvitationDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.resetWithout(0, interruptions["pause"])
 	n.RunFor(time.Minute)
@@ -45,6 +48,7 @@ func TestNewcomersWithoutAnInvitationDoNotLiftTheFenceOfAReplacedQuorum(t *testi
 }
 
 func TestMembersThatMissTwoEpochsDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.resetWithout(0, interruptions["pause"])
 	for _, lateMembers := range [][]*testPeer{n.Peers[:2], n.Peers[2:4]} {
@@ -61,6 +65,7 @@ func TestMembersThatMissTwoEpochsDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T
 }
 
 func TestLearnersThatWereSuspendedDoNotLiftTheFenceOfAReplacedQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7)
 	var learners []*testPeer
 	var config *ring.Config
@@ -81,6 +86,7 @@ func TestLearnersThatWereSuspendedDoNotLiftTheFenceOfAReplacedQuorum(t *testing.
 }
 
 func TestRecoveredGroupThatWasIsolatedDuringItsCopiesSavesNoWrite(t *testing.T) {
+	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 2*time.Hour)
 	members := n.ListMembers(n.Client.Router.Routes()[0].Config())
@@ -98,6 +104,7 @@ func TestRecoveredGroupThatWasIsolatedDuringItsCopiesSavesNoWrite(t *testing.T) 
 
 // The lease of the lower half says nothing about a reset of the upper half.
 func TestMergeDoesNotLiftTheFenceOfOneHalf(t *testing.T) {
+	slowtest.Skip(t)
 	n, configs := startDisjointGroups(t, 1)
 	// The leases from the supervisor, which hold for both halves, end meanwhile.
 	n.RunFor(n.Parameters.Timing.GetWriteLease())

@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -102,6 +103,7 @@ func startGroupBesideSpares(t *testing.T, groupSize int) (*testNetwork, []*testP
 }
 
 func TestQuorumThatReturnsAfterAResetSavesNoWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			n := startResettableGroup(t, 7, cluster.DisableRotation)
@@ -122,6 +124,7 @@ func TestQuorumThatReturnsAfterAResetSavesNoWrite(t *testing.T) {
 // The members run between two probes of the operator, renew their leases, and fall silent a moment before the reset.
 // They return as soon as the range is open.
 func TestQuorumThatHasRunJustBeforeAResetSavesNoWriteJustAfterIt(t *testing.T) {
+	slowtest.Skip(t)
 	for name, interrupt := range interruptions {
 		for _, groupSize := range []int{4, 16, 64} {
 			t.Run(fmt.Sprint(name, " of ", groupSize), func(t *testing.T) {
@@ -142,6 +145,7 @@ func TestQuorumThatHasRunJustBeforeAResetSavesNoWriteJustAfterIt(t *testing.T) {
 
 // The survivors of an earlier outage have renewed each other's leases.
 func TestSurvivorsThatReturnJustAfterAResetSaveNoWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			n, members := startGroupBesideSpares(t, 16)
@@ -159,6 +163,7 @@ func TestSurvivorsThatReturnJustAfterAResetSaveNoWrite(t *testing.T) {
 // The members still answer each other's probes, so only the end of their leases stops them. Their calls for a lease get
 // no answer, and all that they received before is replayed afterwards.
 func TestQuorumThatNoticesNoIsolationSavesNoWriteAfterItsLeasesAndAReplay(t *testing.T) {
+	slowtest.Skip(t)
 	n, members := startGroupBesideSpares(t, 7)
 	isInside, isPartitioned := cluster.CollectAddresses(members), false
 	var recorded []virtual.Packet
@@ -205,6 +210,7 @@ func (t grantingTransport) SetHandler(handler func(*rpc.Request)) {
 }
 
 func TestOnlyMoreThanFaultLimitGrantsLiftTheFence(t *testing.T) {
+	slowtest.Skip(t)
 	for colluderCount, expectedWriterCount := range map[int]int{21: 0, 22: 42} {
 		t.Run(fmt.Sprint(colluderCount, " colluders"), func(t *testing.T) {
 			n := startResettableGroup(t, ring.MaxGroupSize, cluster.DisableRotation)
@@ -228,6 +234,7 @@ func TestOnlyMoreThanFaultLimitGrantsLiftTheFence(t *testing.T) {
 }
 
 func TestGrantOfASupervisorWithAnUnknownResetLiftsNoFence(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.resetWithout(0, interruptions["restart"])
 	n.WrapTransport = func(_ *testPeer, transport rpc.Transport) rpc.Transport { return uninformedTransport{transport} }
@@ -257,6 +264,7 @@ func (t uninformedTransport) SetHandler(handler func(*rpc.Request)) {
 }
 
 func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for _, start := range []string{"plain", "restarted", "unreachable at first", "reached by one peer", "reached by one peer and restarted", "paused", "suspended"} {
 		t.Run(start, func(t *testing.T) { checkSupervisorFromItsKey(t, start) })
 	}
@@ -308,6 +316,7 @@ func checkSupervisorFromItsKey(t *testing.T, start string) {
 }
 
 func TestSupervisorFromItsKeyAndTheNewestFileLetsNoReplacedQuorumWrite(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	newPeers := n.resetWithout(0, interruptions["restart"])
 	n.Parameters.Resets = newPeers[0].Parameters.Resets
@@ -317,6 +326,7 @@ func TestSupervisorFromItsKeyAndTheNewestFileLetsNoReplacedQuorumWrite(t *testin
 }
 
 func TestResetOfAllKeysNeedsNoRelearning(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	n.restartFromCopies(n.Peers)
 	n.RestoreSupervisor(store.Snapshot{})
@@ -325,6 +335,7 @@ func TestResetOfAllKeysNeedsNoRelearning(t *testing.T) {
 }
 
 func TestInterruptedGroupServesReadsAndResumesWritesWithTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			n := startResettableGroup(t, 7)
@@ -342,6 +353,7 @@ func TestInterruptedGroupServesReadsAndResumesWritesWithTheSupervisor(t *testing
 }
 
 func TestMembersThatAreInterruptedInTurnWriteWithoutTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			n := startResettableGroup(t, 7)
@@ -360,6 +372,7 @@ func TestMembersThatAreInterruptedInTurnWriteWithoutTheSupervisor(t *testing.T) 
 }
 
 func TestRegistrationsRenewMostLeases(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableGroup(t, 16, cluster.DisableRotation)
 	previousCount := n.CountDatagrams("write_lease_request")
 	n.RunFor(time.Hour)

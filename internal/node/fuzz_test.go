@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // tagPlaceholder stands for the tag of the current configuration in a fuzzed message.
@@ -20,6 +21,7 @@ var tagPlaceholder = bytes.Repeat([]byte{1}, len(message.Tag{}))
 
 // FuzzHandlers has one member send any message to the supervisor and to all members.
 func FuzzHandlers(f *testing.F) {
+	slowtest.Skip(f)
 	f.Add(message.Encode(&message.Describe{Tag: message.Tag(tagPlaceholder)}))
 	f.Add(message.Encode(&message.Update{Tag: message.Tag(tagPlaceholder)}))
 	f.Add(message.Encode(&message.Invitation{Tag: message.Tag(tagPlaceholder)}))
@@ -48,6 +50,7 @@ func FuzzHandlers(f *testing.F) {
 // FuzzRestoreState starts a peer and a supervisor after patching one state entry of each. They
 // may refuse to start, but must not panic.
 func FuzzRestoreState(f *testing.F) {
+	slowtest.Skip(f)
 	for index := range uint8(4) {
 		f.Add(index, uint16(40), []byte{0})
 	}

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
@@ -19,6 +20,7 @@ func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
 }
 
 func TestRotationKeepsReachableMembers(t *testing.T) {
+	slowtest.Skip(t)
 	for name, publicCount := range map[string]int{"one public peer": 1, "two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, publicCount, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
@@ -36,6 +38,7 @@ func TestRotationKeepsReachableMembers(t *testing.T) {
 
 // Every peer has a mapping to the public peer and the supervisor, so only a dial-back from a new port shows its firewall.
 func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 1, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.HasNewPorts = true
 	n.AddHiddenPeers(40, false)
@@ -64,6 +67,7 @@ func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
 }
 
 func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.replaceReachableMembers(true)
 	n.RequireAllSaved()
@@ -72,6 +76,7 @@ func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
 
 // The group decides to replace its reachable members by peers behind NAT, as it does if the reports of skipped candidates are late.
 func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.AddHiddenPeers(40, true)
 	n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
@@ -108,6 +113,7 @@ func (n *testNetwork) replaceClient(routes ...*ring.Proof) {
 
 // The bootstrap peer holds no slot, and knows only the route whose reachable members have left.
 func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.Parameters.Bootstrap = []ring.Contact{{Address: n.MakeAddress(2 + len(n.Peers))}}
 	n.AddPeers(1)
@@ -123,6 +129,7 @@ func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.
 
 // The route names no running peer that the client can reach, and there is no bootstrap peer.
 func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	route := n.replaceReachableMembers(false)
 	n.RunFor(10 * time.Minute)
@@ -136,6 +143,7 @@ func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *test
 
 // There is no bootstrap peer, so only the other group can name the successor.
 func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 24, 16, 1, cluster.ShortenLists, cluster.DisableResizes)
 	n.AddHiddenPeers(100, true)
 	configs := n.WaitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
@@ -151,6 +159,7 @@ func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T
 }
 
 func TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 4, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.AddHiddenPeers(26, true)
 	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {

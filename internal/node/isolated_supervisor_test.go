@@ -11,6 +11,7 @@ import (
 
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // isolateSupervisor starts a group of 10 among 22 peers, and lets the supervisor reach only the members that it returns.
@@ -38,6 +39,7 @@ func (n *testNetwork) requireReplacements(spared []*testPeer) {
 }
 
 func TestSupervisorThatReachesFewMembersDoesNotShrinkTheirGroup(t *testing.T) {
+	slowtest.Skip(t)
 	for _, reachedCount := range []int{1, 3, 4, 6} {
 		t.Run(fmt.Sprint(reachedCount, " reached"), func(t *testing.T) {
 			n, reached := isolateSupervisor(t, reachedCount)
@@ -47,6 +49,7 @@ func TestSupervisorThatReachesFewMembersDoesNotShrinkTheirGroup(t *testing.T) {
 }
 
 func TestSupervisorThatReachesAQuorumDoesNotShrinkItsGroup(t *testing.T) {
+	slowtest.Skip(t)
 	for _, reachedCount := range []int{7, 9, 10} {
 		t.Run(fmt.Sprint(reachedCount, " reached"), func(t *testing.T) {
 			n, reached := isolateSupervisor(t, reachedCount)
@@ -56,6 +59,7 @@ func TestSupervisorThatReachesAQuorumDoesNotShrinkItsGroup(t *testing.T) {
 }
 
 func TestRestartsBesideAnIsolatedSupervisorDoNotShrinkTheGroup(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		reachedCount int
 		restart      func(n *testNetwork, reached []*testPeer)
@@ -77,6 +81,7 @@ func TestRestartsBesideAnIsolatedSupervisorDoNotShrinkTheGroup(t *testing.T) {
 }
 
 func TestGroupShrinksOnceItsFormerCandidatesHaveLeft(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 90, 16, 0, shortenLeases, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Minute)[0]
@@ -96,6 +101,7 @@ func TestGroupShrinksOnceItsFormerCandidatesHaveLeft(t *testing.T) {
 }
 
 func TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 110, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -112,6 +118,7 @@ func TestLongSearchForARunningCandidateGivesNoSlotToADepartedOne(t *testing.T) {
 
 // These are campaign seeds 53915 and 54155. The supervisor lists a bridge and the six peers of its side, which the other six members do not reach.
 func TestListFromAnotherSideOfAPartitionDoesNotShrinkTheGroup(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 13, 10, 0, shortenLeases, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Minute)[0]
@@ -142,6 +149,7 @@ func startPublicNetwork(t *testing.T, peerCount, groupSize int) *testNetwork {
 
 // This is campaign seed 40575. The supervisor and the remaining members receive the same datagrams as if the other peers had crashed.
 func TestPartitionThatHidesAllOtherPeersShrinksNoGroupOfAPublicNetwork(t *testing.T) {
+	slowtest.Skip(t)
 	for _, cutOffCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint(cutOffCount, " members cut off"), func(t *testing.T) {
 			n := startPublicNetwork(t, 10, 7)
@@ -162,6 +170,7 @@ func TestPartitionThatHidesAllOtherPeersShrinksNoGroupOfAPublicNetwork(t *testin
 }
 
 func TestMajorityOfAPublicNetworkIsRecoveredOnceNewPeersMakeAQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	n := startPublicNetwork(t, 16, 16)
 	cluster.CrashPeers(n.Peers[:7])
 	requireFullSize := func(proven *ring.Config) { require.Equal(t, 16, proven.Size(), "size of %s", proven.Ref) }

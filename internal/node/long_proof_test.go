@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // sendLongestProof gives the group of config a successor whose proof is as long as after a supervisor outage of many hours.
@@ -59,6 +60,7 @@ func orderRecoveryBeyondProofLimit(t *testing.T) (*testNetwork, *ring.Config) {
 }
 
 func TestKnownBugRecoveryWithAFullProofNeedsTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	n, _ := orderRecoveryBeyondProofLimit(t)
 	n.expectUnreadable(func() {
 		n.RestartSupervisor()
@@ -68,6 +70,7 @@ func TestKnownBugRecoveryWithAFullProofNeedsTheSupervisor(t *testing.T) {
 }
 
 func TestRecoveryWaitsForACountersignatureIfItsProofWouldBeTooLong(t *testing.T) {
+	slowtest.Skip(t)
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			n, config := orderRecoveryBeyondProofLimit(t)

@@ -12,10 +12,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The order names an earlier one, of which only four members of seven hear. One of those promises, and is no source.
 func TestMembersThatMissedAnOrderAreSourcesOfItsRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]

@@ -14,9 +14,11 @@ import (
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestPeersOfANetworkWithoutSparesMoveOneByOne(t *testing.T) {
+	slowtest.Skip(t)
 	t.Run("7 peers", func(t *testing.T) { checkRollingMove(t, 7) })
 	// The group shrinks to 3, which tolerates no failure.
 	t.Run("4 peers", func(t *testing.T) { checkRollingMove(t, 4) })

@@ -12,10 +12,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestRotationReplacesEveryMemberWithoutAGap(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 7, 1, cluster.ShortenLists)
 	n.ServeFor(4 * time.Minute)
 	for _, config := range n.WaitUntilHealthy(time.Minute) {
@@ -32,6 +34,7 @@ func TestSinglePeerGrowsToAFullGroup(t *testing.T) {
 }
 
 func TestGroupRefillsWithoutTheSupervisorAndKeepsItsProofShort(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 16, 0, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -84,6 +87,7 @@ func TestOldDisksCatchUpBeforeTheyVote(t *testing.T) {
 }
 
 func TestArbiterRecoversAGroupWithOnlyAMajority(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 200, 16, 2, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -94,6 +98,7 @@ func TestArbiterRecoversAGroupWithOnlyAMajority(t *testing.T) {
 }
 
 func TestSupervisorRecoversASingleGroup(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 24, 16, 0)
 	n.RunFor(time.Minute)
 	cluster.CrashPeers(n.ListMembers(n.WaitUntilHealthy(time.Second)[0])[:7])
@@ -102,6 +107,7 @@ func TestSupervisorRecoversASingleGroup(t *testing.T) {
 }
 
 func TestLostRangeIsUnavailableUntilItsDisksReturn(t *testing.T) {
+	slowtest.Skip(t)
 	for name, victimCount := range map[string]int{"half": 5, "all but f": 7} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 12, 10, 0)
@@ -117,6 +123,7 @@ func TestLostRangeIsUnavailableUntilItsDisksReturn(t *testing.T) {
 }
 
 func TestRingSplitsAndMergesUnderLoad(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 10, 10, 0, cluster.ShortenLists)
 	n.AddPeers(40)
 	n.ServeFor(6 * time.Minute)

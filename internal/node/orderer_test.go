@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // rivalRequests are two requests of one group for different successors, as colluders can have signed in a partition.
@@ -107,6 +108,7 @@ var supervisorLosses = map[string]func(n *testNetwork, backup store.Snapshot){
 }
 
 func TestOnlyTheNamedPartyOrdersAndOrdersNoRival(t *testing.T) {
+	slowtest.Skip(t)
 	for stalledIndex, name := range []string{"arbiter", "supervisor"} {
 		t.Run(name, func(t *testing.T) {
 			r := startRivalRequests(t, stalledIndex)
@@ -125,6 +127,7 @@ func TestOnlyTheNamedPartyOrdersAndOrdersNoRival(t *testing.T) {
 }
 
 func TestSupervisorOrdersNothingForARangeThatNamesItsArbiter(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRivalRequests(t, 0)
 	cluster.CrashPeers(r.ListMembers(r.other)[:3])
 	r.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
@@ -136,6 +139,7 @@ func TestSupervisorOrdersNothingForARangeThatNamesItsArbiter(t *testing.T) {
 }
 
 func TestMembersRejectAnOrderOfThePartyThatTheyDoNotName(t *testing.T) {
+	slowtest.Skip(t)
 	for stalledIndex, name := range []string{"supervisor", "arbiter"} {
 		t.Run(name, func(t *testing.T) {
 			r := startRivalRequests(t, stalledIndex)
@@ -152,6 +156,7 @@ func TestMembersRejectAnOrderOfThePartyThatTheyDoNotName(t *testing.T) {
 }
 
 func TestSupervisorThatHasLostAnOrderOrdersNoRival(t *testing.T) {
+	slowtest.Skip(t)
 	for name, loseState := range supervisorLosses {
 		t.Run(name, func(t *testing.T) {
 			r := startRivalRequests(t, 1)
@@ -167,6 +172,7 @@ func TestSupervisorThatHasLostAnOrderOrdersNoRival(t *testing.T) {
 
 // The original has not seen what its copy has ordered.
 func TestSupervisorOnTheDirectoryThatItHasLeftOrdersNoRival(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRivalRequests(t, 1)
 	r.SupervisorHost.Kill()
 	original := r.SupervisorDisk.Snapshot()
@@ -181,6 +187,7 @@ func TestSupervisorOnTheDirectoryThatItHasLeftOrdersNoRival(t *testing.T) {
 }
 
 func TestRestoredSupervisorIsNamedWithinSecondsAndThenRecovers(t *testing.T) {
+	slowtest.Skip(t)
 	for name, loseState := range supervisorLosses {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
@@ -203,6 +210,7 @@ func TestRestoredSupervisorIsNamedWithinSecondsAndThenRecovers(t *testing.T) {
 }
 
 func TestKnownBugGroupThatStallsBeforeItNamesARestoredSupervisorNeedsAReset(t *testing.T) {
+	slowtest.Skip(t)
 	for name, loseState := range supervisorLosses {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
@@ -227,6 +235,7 @@ func TestKnownBugGroupThatStallsBeforeItNamesARestoredSupervisorNeedsAReset(t *t
 
 // The arbiter has ordered a recovery and is then recovered itself, by a bare majority.
 func TestRecoveredArbiterOrdersNoRivalWhateverTheSupervisorForgets(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRivalRequests(t, 0)
 	r.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
 		_, isRequest := m.(*message.OrderRequest)
@@ -249,6 +258,7 @@ func TestRecoveredArbiterOrdersNoRivalWhateverTheSupervisorForgets(t *testing.T)
 }
 
 func TestOperatorCannotRecoverAMinorityThatAnOrderOfTheArbiterReplaces(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRivalRequests(t, 0)
 	r.AddPeers(4)
 	r.RunFor(10 * time.Minute)
@@ -265,6 +275,7 @@ func TestOperatorCannotRecoverAMinorityThatAnOrderOfTheArbiterReplaces(t *testin
 }
 
 func TestPermitWaitsForTheRepairOfTheArbiter(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 10, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	configs := n.WaitUntilHealthy(time.Second)
@@ -292,6 +303,7 @@ func (n *testNetwork) crashDownTo(config *ring.Config, survivorCount int, config
 }
 
 func TestArbiterRejectsAPermitForAnotherPlanOrThreshold(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRivalRequests(t, 0)
 	r.first.Reports = cluster.BuildCertificate(r.SignAsMembers(r.stalled, r.first.Reports.Claim)[:3])
 	altered := ring.SignPermit(r.SupervisorKey, r.first.Config, 0)
@@ -314,6 +326,7 @@ func removeOrderer(config *ring.Config) { config.Extensions = nil }
 
 // An earlier release has stored configurations that name nobody.
 func TestGroupsWithoutAnOrdererNameOneWithinSeconds(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 7, 2, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -333,6 +346,7 @@ func TestGroupsWithoutAnOrdererNameOneWithinSeconds(t *testing.T) {
 }
 
 func TestOperatorRecoversGroupsThatStallBeforeTheyNameAnOrderer(t *testing.T) {
+	slowtest.Skip(t)
 	for name, isChangeDecided := range map[string]bool{"before the change": false, "in the change": true} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 60, 10, 1, cluster.DisableResizes)
@@ -366,6 +380,7 @@ func TestOperatorRecoversGroupsThatStallBeforeTheyNameAnOrderer(t *testing.T) {
 
 // The last range names its arbiter once it is deeper than ring.MaxSupervisorDepth. The test reverses the roles, and uses a small ring.
 func TestHandoffFromTheArbiterToTheSupervisorIsRecoveredByBoth(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 10, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -384,6 +399,7 @@ func TestHandoffFromTheArbiterToTheSupervisorIsRecoveredByBoth(t *testing.T) {
 }
 
 func TestOfferThatTooFewMembersGetCausesFewEpochsAndNoStall(t *testing.T) {
+	slowtest.Skip(t)
 	for name, holderCount := range map[string]int{"two of seven": 2, "four of seven": 4} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 20, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
@@ -409,6 +425,7 @@ func TestOfferThatTooFewMembersGetCausesFewEpochsAndNoStall(t *testing.T) {
 }
 
 func TestRecoveredArbiterRecoversItsNeighbourWithoutTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 100, 7, 2, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -422,6 +439,7 @@ func TestRecoveredArbiterRecoversItsNeighbourWithoutTheSupervisor(t *testing.T) 
 }
 
 func TestKnownBugLastRangeOfASmallRingWaitsForTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 7, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()

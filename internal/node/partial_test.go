@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // delayCopies holds back the requests of peers for records until duration has passed.
@@ -44,6 +45,7 @@ func recoverWithoutCopies(t *testing.T) (n *testNetwork, newcomers []*testPeer) 
 }
 
 func TestRecoveredRangeServesBeforeAnyCopyEnds(t *testing.T) {
+	slowtest.Skip(t)
 	n, _ := recoverWithoutCopies(t)
 	n.RequireAllSaved()
 	n.WaitUntilHealthy(5 * time.Minute)
@@ -51,6 +53,7 @@ func TestRecoveredRangeServesBeforeAnyCopyEnds(t *testing.T) {
 }
 
 func TestNextRecoveryKeepsPartiallyAcknowledgedWrites(t *testing.T) {
+	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	generation := n.FindMaxGeneration()
 	cluster.CrashPeers(newcomers)
@@ -59,6 +62,7 @@ func TestNextRecoveryKeepsPartiallyAcknowledgedWrites(t *testing.T) {
 }
 
 func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
+	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	restarted := newcomers[:2]
 	restoreFiles := backUpPeers(restarted[:1])
@@ -72,6 +76,7 @@ func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
 
 // One survivor has missed the latest writes, so it must fetch those from the others.
 func TestRestartedSurvivorsCatchUpFromPartialVoters(t *testing.T) {
+	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 10*time.Minute)
 	survivors := slices.DeleteFunc(n.ListMembers(n.Client.Router.Routes()[0].Config()), (*testPeer).VotesPartially)
@@ -96,6 +101,7 @@ func TestRestartedSurvivorsCatchUpFromPartialVoters(t *testing.T) {
 
 // A restarted newcomer may have lost acknowledgements, and gets them back only with its copy.
 func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
+	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 2*time.Minute)
 	cluster.CrashPeers(newcomers)
@@ -105,6 +111,7 @@ func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
 
 // Five survivors and seven newcomers keep running, but only complete voters end the wait of a restarted member.
 func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsTheirWait(t *testing.T) {
+	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 10*time.Minute)
 	n.SupervisorHost.Kill()
@@ -125,6 +132,7 @@ func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsThei
 
 // The new member's acknowledgement completes the quorum of each write, while its copy is delayed.
 func TestLateMemberOfAnOrdinaryHandoffVotesPartially(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes, cluster.DisableRotation)
 	config := n.WaitUntilHealthy(time.Second)[0]
 	members, spares := n.ListMembers(config), n.ListSparePeers(config)

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // These tests show the open bugs of recovery. A group of 7 has a quorum of 5, a majority of 4 and a fault limit of 2.
@@ -25,6 +26,7 @@ func (n *testNetwork) expectUnreadable(bound func()) {
 
 // The survivors cannot tell whether the successor has saved writes. See spec/ordered_successor.pml.
 func TestKnownBugMajorityStaysUnavailableWithoutAMajorityOfItsOrderedSuccessor(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]
@@ -80,6 +82,7 @@ func TestKnownBugColludersHideASavedWriteInARecovery(t *testing.T) {
 
 // Only the supervisor admits peers, and a group can take only the candidates in its list.
 func TestKnownBugRangeIsLostIfAllListedPeersLeaveWhileTheSupervisorIsDown(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 10, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -97,6 +100,7 @@ func TestKnownBugRangeIsLostIfAllListedPeersLeaveWhileTheSupervisorIsDown(t *tes
 
 // The attacker drops the datagrams between the members and all honest candidates, which looks like their departure.
 func TestKnownBugAttackerThatDropsInvitationsSelectsTheCandidates(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 40, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -120,6 +124,7 @@ func TestKnownBugAttackerThatDropsInvitationsSelectsTheCandidates(t *testing.T) 
 
 // The sixth member suspects nobody, so it signs the plan of neither side.
 func TestKnownBugMajorityThatNeedsABridgingMemberWaitsForThePartitionToEnd(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 10, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])

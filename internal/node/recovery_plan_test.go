@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // inspectProvenConfigs runs for duration, and passes each configuration that a running peer holds to inspect.
@@ -27,6 +28,7 @@ func (n *testNetwork) inspectProvenConfigs(duration time.Duration, inspect func(
 }
 
 func TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 24, 24, 0)
 	n.RunFor(time.Minute)
 	isLeft, isRight := cluster.CollectAddresses(n.Peers[:11]), cluster.CollectAddresses(n.Peers[13:])
@@ -41,6 +43,7 @@ func TestBridgedPartitionDoesNotLeaveTheGroupToItsBridges(t *testing.T) {
 
 // The minority can send to everybody, and receives only from itself.
 func TestOneWayPartitionLeavesTheRangeToTheMajority(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		spareCount    int
 		pauseDuration time.Duration
@@ -76,6 +79,7 @@ func TestOneWayPartitionLeavesTheRangeToTheMajority(t *testing.T) {
 // A colluder reaches both sides of an even partition, relays the reports of one side to the other, and
 // reports every honest candidate as failed.
 func TestRelayedReportsOfAnotherSideSkipNoCandidate(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 96, 24, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]
@@ -132,6 +136,7 @@ func TestRecoveryOfAnArbiterKeepsItsLatestOrder(t *testing.T) {
 }
 
 func TestRingOfTwoGroupsServesWithFewerPeersThanAQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	for name, batchSize := range map[string]int{"gradual departures": 1, "simultaneous departures": 7} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 16, 16, 1, cluster.DisableResizes)
@@ -150,6 +155,7 @@ func TestRingOfTwoGroupsServesWithFewerPeersThanAQuorum(t *testing.T) {
 }
 
 func TestNoRecoveryIsOrderedOntoCandidatesThatHaveNotAnswered(t *testing.T) {
+	slowtest.Skip(t)
 	n, configs := startDisjointGroups(t, 1)
 	n.AddPeers(8)
 	candidates := n.Peers[14:]
@@ -191,6 +197,7 @@ func TestGroupDecidesNoSuccessorWithoutARunningMajority(t *testing.T) {
 }
 
 func TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 48, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]
@@ -215,6 +222,7 @@ func TestRangeIsRecoveredAfterMoreFailedRecoveriesThanAPlanCanName(t *testing.T)
 
 // The promises of the smaller side never reach the larger one, although all members answer the supervisor.
 func TestSupervisorThatReachesBothSidesOfAPartitionRecoversTheLargerOne(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 40, 10, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	configs := n.WaitUntilHealthy(time.Second)
@@ -236,6 +244,7 @@ func TestSupervisorThatReachesBothSidesOfAPartitionRecoversTheLargerOne(t *testi
 }
 
 func TestGroupsShrinkAlthoughTheirLastListWasLong(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 21, 10, 1, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Hour })
 	n.RunFor(time.Minute)
 	for leavers := range slices.Chunk(n.Peers[6:], 3) {
@@ -247,6 +256,7 @@ func TestGroupsShrinkAlthoughTheirLastListWasLong(t *testing.T) {
 }
 
 func TestMajorityOfMostlyClientOnlyMembersIsRecoveredWithoutSparePeers(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 7, 7, 0)
 	n.RunFor(time.Minute)
 	cluster.CrashPeers(n.Peers[:3])

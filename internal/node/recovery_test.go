@@ -14,12 +14,14 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // A group of 16 has a quorum of 11 and a majority of 9.
 
 func TestSupervisorRecoversARingInWhichEveryGroupIsStalled(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 60, 16, 2, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	configs := n.WaitUntilHealthy(time.Second)
@@ -57,6 +59,7 @@ func (n *testNetwork) areRunningMembersActive(config *ring.Config) bool {
 }
 
 func TestArbiterDoesNotTakePastDeparturesForAPartition(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 100, 16, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -70,6 +73,7 @@ func TestArbiterDoesNotTakePastDeparturesForAPartition(t *testing.T) {
 }
 
 func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	for name, movedCount := range map[string]int{"all but f + 1, without the supervisor": 10, "most, without the supervisor": 12, "all": 16} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 24, 16, 0)
@@ -94,6 +98,7 @@ func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
 }
 
 func TestSupervisorOnTheSmallerSideOfAPartitionOrdersNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	for name, insideCount := range map[string]int{"majority": 9, "half": 8} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 60, 16, 2, cluster.DisableResizes, func(timing *ring.Timing) { timing.Lease = time.Minute })
@@ -168,6 +173,7 @@ func (n *testNetwork) waitUntilActive(timeout time.Duration, peers []*testPeer) 
 }
 
 func TestSingleGroupWithoutSparePeersShrinksInItsRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 16, 16, 0)
 	n.RunFor(time.Minute)
 	cluster.CrashPeers(n.Peers[:7])
@@ -203,6 +209,7 @@ func TestSupervisorNeedsNoPromisesFromRestoredMembers(t *testing.T) {
 }
 
 func TestBareMajorityHealsAlthoughAllNewMembersOfTheOrderedSuccessorCrash(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 80, 16, 1, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]
@@ -249,6 +256,7 @@ func TestMembersThatPromisedToRivalOrdersOfDifferentRanksAgreeOnOnePlan(t *testi
 }
 
 func TestRestartedSupervisorOrdersARecoveryBeforeItsRegistryHasRefilled(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 24, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
@@ -261,6 +269,7 @@ func TestRestartedSupervisorOrdersARecoveryBeforeItsRegistryHasRefilled(t *testi
 }
 
 func TestMembersInTheClientRoleDoNotKeepARestartedSupervisorFromSigningLists(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 7, 7, 0, shortenLeases)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -277,6 +286,7 @@ func TestMembersInTheClientRoleDoNotKeepARestartedSupervisorFromSigningLists(t *
 }
 
 func TestRecoveredGroupKeepsReplacingMembersBesideALostNeighbour(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 90, 7, 1, cluster.DisableResizes, shortenLeases, func(timing *ring.Timing) { timing.ListInterval = 30 * time.Second })
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()

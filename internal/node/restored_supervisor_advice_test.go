@@ -11,10 +11,12 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // This is campaign seed 1375. Only the members of the predecessor report the stall, and the supervisor probes the successor.
 func TestRestoredSupervisorNamesTheRepairOfAStalledHandoff(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]

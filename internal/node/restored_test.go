@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -90,6 +91,7 @@ func (n *testNetwork) writeWhenWritable(timeout time.Duration) {
 }
 
 func TestRestoredMembersFormNoStaleQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 10, 10, 0)
 	n.SupervisorHost.Suspend()
 	absent, restored, current := n.Peers[:3], n.Peers[3:7], n.Peers[7:]
@@ -195,6 +197,7 @@ func TestRestoredMemberDoesNotVoteAfterItsRetirement(t *testing.T) {
 }
 
 func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 200, 16, 2, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
@@ -219,6 +222,7 @@ func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
 
 // The list of a network without spares lacks the new identity, so the group has one member less than it could.
 func TestRestoredPeerTakesAVacantSlotWithinAMinute(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 16, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	restored, survivors := n.Peers[:1], n.Peers[6:]
@@ -238,6 +242,7 @@ func TestRestoredPeerTakesAVacantSlotWithinAMinute(t *testing.T) {
 }
 
 func TestRestoredMembersAreReplaced(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct{ peerCount, restoredCount, crashedCount, silentCount int }{
 		"no spare peer":     {16, 1, 5, 0},
 		"one crash":         {30, 5, 1, 0},
@@ -304,6 +309,7 @@ func restoreForgottenGroup(t *testing.T, listLag time.Duration) *testNetwork {
 }
 
 func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
+	slowtest.Skip(t)
 	n := restoreForgottenGroup(t, 0)
 	n.WaitUntilHealthy(3 * time.Minute)
 	n.RequireAllSaved()
@@ -311,6 +317,7 @@ func TestRestoredPeersDoNotVouchForAGroupThatTheyHaveForgotten(t *testing.T) {
 
 // Without the supervisor, the lower group keeps its old list, and nothing replaces the restored members of the upper one.
 func TestRestoredPeersDoNotVouchForAGroupWithAMuchNewerList(t *testing.T) {
+	slowtest.Skip(t)
 	n := restoreForgottenGroup(t, 10*time.Hour)
 	n.RunFor(time.Minute)
 	n.RequireAllSaved()
@@ -333,6 +340,7 @@ func TestRestoredSparePeersCountInTheirFirstGroup(t *testing.T) {
 // This is campaign seed 2006: a restored spare peer joins the upper half, which has f faulty members and then merges.
 // They take part until the decision, but supply no state.
 func TestHalfWithARestoredPeerAndSilentSourcesMerges(t *testing.T) {
+	slowtest.Skip(t)
 	n, configs := startDisjointGroups(t, 1)
 	n.AddPeers(1)
 	n.RunFor(10 * time.Second)
@@ -355,6 +363,7 @@ func TestHalfWithARestoredPeerAndSilentSourcesMerges(t *testing.T) {
 
 // The members move to copies one at a time, and all restart soon after the last has caught up.
 func TestCopiesAreOriginalsAfterARestart(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 7, 7, 0)
 	for _, peer := range n.Peers[3:] {
 		n.restartFromCopies([]*testPeer{peer})
@@ -370,6 +379,7 @@ func TestCopiesAreOriginalsAfterARestart(t *testing.T) {
 }
 
 func TestFormerMembershipIsErasedOnceItsRangeServes(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 8, 7, 0, cluster.DisableResizes)
 	restored := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])[0]
 	n.restartFromCopies([]*testPeer{restored})
@@ -411,6 +421,7 @@ func TestMembersRestoredFromDiskImagesFormNoStaleQuorum(t *testing.T) {
 }
 
 func TestCopiesOfAWholeNetworkKeepTheirRecordsAndMemberships(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 4, 4, 0, cluster.DisableResizes)
 	n.RunFor(2 * time.Second)
 	config, members := n.WaitUntilHealthy(time.Second)[0], cluster.ToMembers(n.Peers)

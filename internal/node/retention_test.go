@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // releaseMember makes one member of a single group lose its slot, and returns it with the current members.
@@ -27,6 +28,7 @@ func (n *testNetwork) releaseMember() (released *testPeer, members []*testPeer) 
 }
 
 func TestReleasedRecordsAreDeletedOnlyWhileTheirRangeIsServed(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 16, 10, 0)
 	released, members := n.releaseMember()
 	n.SupervisorHost.Kill()
@@ -41,6 +43,7 @@ func TestReleasedRecordsAreDeletedOnlyWhileTheirRangeIsServed(t *testing.T) {
 }
 
 func TestSurvivorsKeepTheRecordsOfADiscardedRange(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableNetwork(t, 24, 10)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	n.discardRing(members)
@@ -63,6 +66,7 @@ func (n *testNetwork) requireReplaced(peer *testPeer, name string) {
 }
 
 func TestRetainedCopyOfAStalledRangeDropsReplacedValues(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 16, 10, 0)
 	released, members := n.releaseMember()
 	n.SupervisorHost.Kill()
@@ -74,6 +78,7 @@ func TestRetainedCopyOfAStalledRangeDropsReplacedValues(t *testing.T) {
 }
 
 func TestRetainedCopyOfADiscardedRangeDropsReplacedValues(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableNetwork(t, 10, 4)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	n.discardRing(members)

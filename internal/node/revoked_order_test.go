@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // One survivor stops just before the order, and returns after the revocation of the supervisor's key.
 func TestOrderWhoseKeyWasRevokedIsRepeated(t *testing.T) {
+	slowtest.Skip(t)
 	for _, counts := range [][2]int{{4, 4}, {5, 5}, {4, 5}} {
 		for stalledIndex, orderer := range []string{"arbiter", "supervisor"} {
 			survivorCount, threshold := counts[0], counts[1]

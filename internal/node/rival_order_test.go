@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // A group of 24 has a quorum of 17, a majority of 13 and a fault limit of 7.
@@ -53,6 +54,7 @@ func (n *testNetwork) requireNoRecovery(duration time.Duration, peers []*testPee
 }
 
 func TestFewerThanAMajorityIsRecoveredOnlyByTheOperator(t *testing.T) {
+	slowtest.Skip(t)
 	for name, crashCount := range map[string]int{"too few sign": 8, "a signer never promises": 7} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 48, 16, 1, cluster.DisableResizes)
@@ -77,6 +79,7 @@ func TestFewerThanAMajorityIsRecoveredOnlyByTheOperator(t *testing.T) {
 
 // This is scenarios/adversary/majority_with_colluders.toml with an operator.
 func TestOperatorSavesEveryWriteOfAMajorityInWhichFourWithholdTheirSignatures(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 110, 64, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]
@@ -94,6 +97,7 @@ func TestOperatorSavesEveryWriteOfAMajorityInWhichFourWithholdTheirSignatures(t 
 }
 
 func TestSupervisorDoesNotRecoverAMinorityWhoseMajorityTheArbiterHasRecovered(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 120, 24, 1, cluster.DisableResizes, func(timing *ring.Timing) { timing.Lease = 4 * time.Minute })
 	n.RunFor(time.Minute)
 	configs := n.WaitUntilHealthy(time.Second)
@@ -118,6 +122,7 @@ func TestSupervisorDoesNotRecoverAMinorityWhoseMajorityTheArbiterHasRecovered(t 
 }
 
 func TestSupervisorRestoredFromItsKeyDoesNotRecoverTheRestOfARecoveredGroup(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 24, 24, 0, shortenLeases)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // restoreSupervisorFromNewDirectory restarts the supervisor from a copy of the directory that was created with the network.
@@ -55,6 +56,7 @@ func TestSupervisorRestoredFromBeforeGenesisCreatesNoSecondRing(t *testing.T) {
 
 // Colluders could complete a second majority of a group that the original supervisor has recovered.
 func TestSupervisorRestoredFromBeforeGenesisOrdersNoRecoveryByItself(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 16, 16, 0, shortenLeases)
 	stalled := n.WaitUntilHealthy(time.Minute)[0]
 	cluster.CrashPeers(n.Peers[:6])

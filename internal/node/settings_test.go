@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestMembersThatBecomeClientsHandOverTheirSlots(t *testing.T) {
+	slowtest.Skip(t)
 	for _, clientCount := range []int{1, 4, 7} {
 		t.Run(fmt.Sprint(clientCount, " of 7"), func(t *testing.T) {
 			n := startNetwork(t, 16, 7, 0)
@@ -33,6 +35,7 @@ func TestMembersThatBecomeClientsHandOverTheirSlots(t *testing.T) {
 }
 
 func TestClientsWithoutReplacementsKeepTheRangeAvailable(t *testing.T) {
+	slowtest.Skip(t)
 	for _, clientCount := range []int{4, 7} {
 		t.Run(fmt.Sprint(clientCount, " of 7"), func(t *testing.T) {
 			n := startNetwork(t, 7, 7, 1)

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // recoverFromFewestSurvivors recovers a group of 16 from 6 members, and returns those while no newcomer has finished its copy.
@@ -37,6 +38,7 @@ func recoverFromFewestSurvivors(t *testing.T) (n *testNetwork, survivors []*test
 }
 
 func TestCopiesOfAMinorityRecoveryEndAlthoughSurvivorsLeave(t *testing.T) {
+	slowtest.Skip(t)
 	n, survivors := recoverFromFewestSurvivors(t)
 	cluster.CrashPeers(survivors[:2])
 	n.WaitUntilHealthy(10 * time.Minute)
@@ -44,6 +46,7 @@ func TestCopiesOfAMinorityRecoveryEndAlthoughSurvivorsLeave(t *testing.T) {
 }
 
 func TestHalfOfTheSurvivorsOfAMinorityRecoveryVouchForNoCopy(t *testing.T) {
+	slowtest.Skip(t)
 	n, survivors := recoverFromFewestSurvivors(t)
 	cluster.CrashPeers(survivors[:3])
 	n.RunFor(10 * time.Minute)
@@ -55,6 +58,7 @@ func TestHalfOfTheSurvivorsOfAMinorityRecoveryVouchForNoCopy(t *testing.T) {
 
 // Of three newcomers, one crashes and two never announce that they are ready. So the successor serves, but never becomes active.
 func TestOperatorIsAskedToReplaceARecoveryWithoutAnOrdererThatServesButNeverEnds(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()

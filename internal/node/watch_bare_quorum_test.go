@@ -10,10 +10,12 @@ import (
 
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The promise check tolerates a watch that is briefly unavailable, since it may run on saturated processors.
 func TestWatchOfABusyKeyStaysAvailableWhileFaultLimitMembersAreReplaced(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 10, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	config := n.WaitUntilHealthy(time.Second)[0]

@@ -10,11 +10,13 @@ import (
 
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // The minority has enough members to hold all subscriptions, and each of them answers the watcher.
 func TestWatchOnMinoritySideBecomesUnavailable(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 16, 16, 0)
 	latest := make([]lookup.GetResult, 300)
 	for index := range latest {

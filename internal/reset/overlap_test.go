@@ -10,9 +10,11 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestResetThatIsAbandonedAtAnyStepIsReplacedWithoutALoss(t *testing.T) {
+	slowtest.Skip(t)
 	steps := []func(*cluster.Loader){
 		(*cluster.Loader).Publish, func(l *cluster.Loader) { l.Seal() }, (*cluster.Loader).StartGroup,
 		func(l *cluster.Loader) { l.WaitUntil(time.Minute, func() bool { return l.TryLoad(l.Records[:5]) }) },
@@ -122,6 +124,7 @@ func TestLaterResetFindsTheWritesOfAGroupThatOpenedUnknownToIt(t *testing.T) {
 }
 
 func TestMembersThatHaveReleasedTheirRecordsDoNotCount(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 100, 0)
 	first := c.Reset(nil, wholeRing, 0)
 	c.WriteAll()

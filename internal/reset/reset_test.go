@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -79,6 +80,7 @@ func TestResetOfTheWholeRingKeepsEveryWrite(t *testing.T) {
 }
 
 func TestSealedMembersReleaseTheirRecordsOnlyOnceTheRangeServes(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 40, 0)
 	old := c.ListMembers(c.FindHealthyGroup(wholeRing))
 	l := c.SignReset(nil, wholeRing, 0)

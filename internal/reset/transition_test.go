@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/testseed"
 )
 
@@ -93,6 +94,7 @@ func TestSuccessorThatIsNotActiveNeedsItsPredecessor(t *testing.T) {
 }
 
 func TestResetOfAHalfWidensDuringAMerge(t *testing.T) {
+	slowtest.Skip(t)
 	for _, half := range []keyspace.Prefix{lowerHalf, upperHalf} {
 		t.Run(half.String(), func(t *testing.T) {
 			c := startRing(t, 30, 1)
@@ -165,6 +167,7 @@ func startWriter(c *cluster.Cluster) *writer {
 
 // Each reset begins at a random moment of a transition, and the last acknowledged write of each name must survive it.
 func TestResetDuringAnyTransitionLosesNoWrite(t *testing.T) {
+	slowtest.Skip(t)
 	transitions := map[string]func(c *cluster.Cluster, halves []*ring.Config) (hasBegun func(group.Status) bool){
 		"handoff": func(c *cluster.Cluster, halves []*ring.Config) func(group.Status) bool {
 			c.StopPeers(c.ListMembers(halves[1])[:2])

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -22,6 +23,7 @@ func runCopy(g *syncgroup.Group, learner *syncgroup.Peer, sources peers) time.Du
 }
 
 func TestCopySendsEachRecordOnceAroundSilentMembers(t *testing.T) {
+	slowtest.Skip(t)
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 4000, 1, 1000)
 	sources, learner := g.AddPeers(16, records...), g.AddPeer()
 	syncgroup.SilencePeers(sources[:3])
@@ -79,6 +81,7 @@ func TestCopyUsesManySlowMembersAtOnce(t *testing.T) {
 }
 
 func TestCopySparesTheMonitorsOfMembersBehindNAT(t *testing.T) {
+	slowtest.Skip(t)
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 4000, 1, 100)
 	sources, learner := g.AddPeers(groupSize, records...), g.AddPeer()
 	config, isDone := syncgroup.BuildConfig(sources...), false

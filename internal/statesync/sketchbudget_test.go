@@ -10,11 +10,13 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestOneAddressCannotForceUnlimitedSketchComputations(t *testing.T) {
+	slowtest.Skip(t)
 	source := syncgroup.New(t, 1).AddPeer(syncgroup.SignRecords(t, 5000, 1, 0)...)
 	requestSketch := func(from netip.AddrPort, prefix keyspace.Prefix) (isServed bool) {
 		source.Mux.Dispatch(&rpc.Request{
@@ -41,6 +43,7 @@ func TestOneAddressCannotForceUnlimitedSketchComputations(t *testing.T) {
 }
 
 func TestOneAddressCannotForceUnlimitedReplies(t *testing.T) {
+	slowtest.Skip(t)
 	records := syncgroup.SignRecords(t, 5000, 1, 0)
 	batchRequest := new(message.RecordBatchRequest)
 	for _, r := range records[:message.MaxKeyCount] {

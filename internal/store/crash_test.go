@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func applyRandomChange(t *testing.T, s *Store, random *rand.Rand, sequence uint64) {
@@ -29,6 +30,7 @@ func applyRandomChange(t *testing.T, s *Store, random *rand.Rand, sequence uint6
 }
 
 func TestCrashRevertsToAMomentAfterTheLastSync(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := range uint64(4) {
 		f := newFixture(t, seed)
 		random, sequence := f.network.Random(), uint64(0)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -33,6 +34,7 @@ func applyRandomDamage(d *MemoryDisk) {
 
 // A store either reports damage, or holds all that it has synced. It reports none without a cause.
 func TestRandomDamageRestartsAndCompactions(t *testing.T) {
+	slowtest.Skip(t)
 	for seed := range uint64(6) {
 		f := newFixture(t, seed)
 		random, sequence, damagedCount := f.network.Random(), uint64(0), 0

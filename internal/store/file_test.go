@@ -11,6 +11,7 @@ import (
 
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const goldenDirectory = "testdata/v3"
@@ -124,6 +125,7 @@ func TestDirectoryIsLockedAndPrivate(t *testing.T) {
 }
 
 func TestCompactionRemovesSegments(t *testing.T) {
+	slowtest.Skip(t)
 	f := openFileFixture(t, t.TempDir())
 	for sequence := range uint64(10) {
 		putRecords(t, f.Store, 500, sequence+1, 4000)
@@ -202,6 +204,7 @@ func TestTornCommitBeforePaddingIsNoDamage(t *testing.T) {
 }
 
 func TestFileCommitIsRetriedAfterAnError(t *testing.T) {
+	slowtest.Skip(t)
 	f := openFileFixture(t, t.TempDir())
 	obstacle := f.files.log.buildPath(1)
 	require.NoError(t, os.Mkdir(obstacle, fileio.DirectoryMode))

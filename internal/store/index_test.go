@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func filterEntries(entries []Entry, prefixes ...keyspace.Prefix) (selected []Entry) {
@@ -48,6 +49,7 @@ func drawEntry(random *rand.Rand) Entry {
 }
 
 func TestIndexMatchesReference(t *testing.T) {
+	slowtest.Skip(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	s := new(Store)
 	var entries []Entry

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // olderLayout describes a directory that a released program has written.
@@ -84,6 +86,7 @@ func interruptMigration(t *testing.T, directory string, stepCount int) {
 }
 
 func TestMigrationTellsOriginalsFromCopiesAfterACrashAtEachStep(t *testing.T) {
+	slowtest.Skip(t)
 	for name, layout := range olderLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -108,6 +111,7 @@ func TestMigrationTellsOriginalsFromCopiesAfterACrashAtEachStep(t *testing.T) {
 }
 
 func TestBackupFromBeforeTheMigrationIsDetected(t *testing.T) {
+	slowtest.Skip(t)
 	for name, layout := range olderLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

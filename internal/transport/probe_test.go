@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // The peer offers more than its lowest rate in the class of the probes, so they expire in its own queue.
@@ -96,6 +97,7 @@ func TestDepartedReferencesDoNotKeepTheRateLow(t *testing.T) {
 
 // Each relay forwards membership traffic from many sources at above its upload limit, on a link without a queue.
 func TestSaturatedReferencesDoNotThrottleEachOther(t *testing.T) {
+	slowtest.Skip(t)
 	const sourceCount = 40
 	n := newTestNetwork(t, 1)
 	var relays []*testPeer

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -110,6 +111,7 @@ func TestReadFloodFromManyHostsDoesNotDelayWrites(t *testing.T) {
 }
 
 func TestReadFloodFromFewHostsDoesNotDelayOtherReads(t *testing.T) {
+	slowtest.Skip(t)
 	assert.Equal(t, 100, countTimelyReplies(t, 3, newPayload(1)))
 }
 

@@ -16,10 +16,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestWatchIsNotifiedAcrossReconfigurations(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	peers := c.AddMembers(40)
 	proof := c.StartGroup("*", 1, peers[:16])
@@ -182,6 +184,7 @@ func countSentReads(c *static.Cluster) (readCount uint64) {
 }
 
 func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	proof := c.StartGroup("*", 1, c.AddMembers(64))
 	writer, watcher := c.AddReader(proof), c.AddReader(proof)

@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // watchBound is the time within which a watch delivers the current state or ErrUnavailable.
@@ -43,6 +44,7 @@ func requireRosterStates(t *testing.T, latest []lookup.GetResult, expected []*re
 }
 
 func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
+	slowtest.Skip(t)
 	for name, loseSubscriptions := range map[string]func(c *static.Cluster, members []*static.Peer, watcher *static.Peer){
 		"members restart": func(c *static.Cluster, members []*static.Peer, _ *static.Peer) {
 			for _, p := range members {
@@ -204,6 +206,7 @@ func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
 }
 
 func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
+	slowtest.Skip(t)
 	measureIdleBytes := func(keyCount int) uint64 {
 		c := static.New(t)
 		watcher := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))

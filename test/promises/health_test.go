@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // maxDetectionDelay is the time within which the supervisor must show an unavailable range.
 const maxDetectionDelay = time.Minute
 
 func TestUnavailableRangeShowsInProduction(t *testing.T) {
+	slowtest.Skip(t)
 	r := prepareProductionRun(t)
 	r.startDaemons()
 	r.waitUntilHealed()

@@ -9,10 +9,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // All peers and commands keep a file from before the network had a root key.
 func TestOriginalFileOutlivesItsKeyAndHosts(t *testing.T) {
+	slowtest.Skip(t)
 	r := prepareUpgradeRun(t)
 	r.editNetworkFile(`(?ms)^version = 2(.*)^\[root\].*`, "version = 1$1")
 	operatorFile, rootKeyFile, cacheDirectory := r.filePath+".operator", filepath.Join(t.TempDir(), "root.key"), t.TempDir()

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // stallDuration is long enough, with the heartbeat of a local network, for each side of a partition to request a recovery.
@@ -159,6 +161,7 @@ func (r *relayedRun) listPartitionFaults() []fault {
 }
 
 func TestPromisesHoldInPartitions(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRelayedRun(t, prepareNetwork(t, groupSize))
 	r.injectFaults(r.listPartitionFaults(), getRoundCount(t))
 }

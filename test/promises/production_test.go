@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -199,6 +201,7 @@ func prepareProductionRun(t *testing.T) *productionRun {
 func chooseHost() string { return fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)) }
 
 func TestPromisesHoldInProduction(t *testing.T) {
+	slowtest.Skip(t)
 	r := prepareProductionRun(t)
 	goClientPath, packagePath := buildLibraries(t)
 	r.startDaemons()

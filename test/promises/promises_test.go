@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -203,6 +205,7 @@ func getRoundCount(t *testing.T) int {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	slowtest.Skip(t)
 	roundCount := getRoundCount(t)
 	r := newRun(startLocalNetwork(t))
 	r.waitUntilHealed()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/overlay"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // fastTiming replaces the [timing] table, so that a new list or a refill takes seconds.
@@ -95,6 +96,7 @@ func buildNextRelease(t *testing.T) string {
 }
 
 func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
+	slowtest.Skip(t)
 	newPath := buildNextRelease(t)
 	r := prepareUpgradeRun(t)
 	// Commands keep the old build throughout.

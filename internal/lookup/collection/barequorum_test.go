@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -43,6 +44,7 @@ func countFailedReads(c *static.Cluster, reader *static.Peer, duration time.Dura
 }
 
 func TestClientWithALossyLinkReadsFromABareQuorum(t *testing.T) {
+	slowtest.Skip(t)
 	for _, lossShare := range []float64{0.01, 0.03} {
 		t.Run(fmt.Sprint(lossShare), func(t *testing.T) {
 			c := static.New(t)

@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const steadyScenario = `
@@ -67,6 +68,7 @@ func TestColludersStartBeforeGenesisIsDue(t *testing.T) {
 }
 
 func TestRunPerformsEveryEventReproducibly(t *testing.T) {
+	slowtest.Skip(t)
 	text, err := os.ReadFile("testdata/all_events.toml")
 	require.NoError(t, err)
 	backend := newFakeBackend(t)
@@ -106,6 +108,7 @@ func TestStormKeepsTheShareOrCountOfColluders(t *testing.T) {
 }
 
 func TestRunReportsAFaultyStore(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		alter    func(versions []Version, reply *Reply)
 		getCount func(*check.Result) int
@@ -140,6 +143,7 @@ func TestRunChecksAnswersAfterASuspend(t *testing.T) {
 }
 
 func TestRunReportsWatchesThatMissWrites(t *testing.T) {
+	slowtest.Skip(t)
 	text := strings.Replace(steadyScenario, "size_bytes", "watches_per_peer = 2, size_bytes", 1)
 	r, _ := runScenario(t, text, newFakeBackend(t))
 	assert.True(t, r.Passed)

@@ -12,9 +12,11 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/faultinjection"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestRandomFaultsBreakNoInvariant(t *testing.T) {
+	slowtest.Skip(t)
 	const seedCount, extraSeedCount, maxSeed = 200, 25, 1000
 	unusedTactics := adversary.ListTactics()
 	runSeeds := func(firstSeed, count uint64) *faultinjection.Summary {
@@ -49,6 +51,7 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	slowtest.Skip(t)
 	checksums := map[uint32]bool{}
 	for seed := range uint64(4) {
 		var log bytes.Buffer

@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestComputedSlotShareMatchesTheSimulatedOne(t *testing.T) {
+	slowtest.Skip(t)
 	const groupCount = 100
 	var meanColluderCount float64
 	for limit := range ring.MaxGroupSize {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func runSmallStudy(t *testing.T) (cases []Case) {
@@ -16,6 +18,7 @@ func runSmallStudy(t *testing.T) (cases []Case) {
 }
 
 func TestRejoiningCapturesOnlyGroupsThatJoinsSelect(t *testing.T) {
+	slowtest.Skip(t)
 	cases := runSmallStudy(t)
 	for _, c := range cases {
 		switch {

@@ -29,7 +29,7 @@ const (
 
 func TestMain(m *testing.M) {
 	if len(os.Args) != 2 || os.Args[1] != childArgument {
-		slowtest.Run(m)
+		m.Run()
 	} else if RunChild(os.Stdin, os.Stdout) != nil {
 		os.Exit(1)
 	}
@@ -144,6 +144,7 @@ func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
 }
 
 func TestSupervisorRestartsFromAnErasedDisk(t *testing.T) {
+	slowtest.Skip(t)
 	f := newFixture(t)
 	f.drive(func(b *Backend) {
 		b.Start(driver.ProcessSpec{Kind: driver.KindSupervisor, AllowGenesis: true})

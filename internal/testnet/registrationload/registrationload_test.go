@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/overlay"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // runLoad gives a supervisor, built with buildFlags, the request rates of 100 times peerCount peers.
@@ -34,6 +35,7 @@ func runLoad(t *testing.T, peerCount int, buildFlags ...string) Report {
 }
 
 func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
+	slowtest.Skip(t)
 	report := runLoad(t, 600)
 	for _, phase := range report.Phases {
 		require.Equal(t, 8, phase.ListedCount)
@@ -45,6 +47,7 @@ func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
 }
 
 func TestDefaultLinuxReceiveBufferSufficesForTheRatesOf300000Peers(t *testing.T) {
+	slowtest.Skip(t)
 	const maxDropRate = 1000.0
 	overlayPath := overlay.Write(t, "../../daemon/listen.go", "SetReadBuffer(receiveBufferSize)", "SetReadBuffer(212992)")
 	for _, phase := range runLoad(t, 3000, "-overlay", overlayPath).Phases {

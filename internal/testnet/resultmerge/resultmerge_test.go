@@ -21,6 +21,7 @@ import (
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -152,6 +153,7 @@ func TestRunAllowsForClockErrorOnlyBetweenMachines(t *testing.T) {
 }
 
 func TestRunNamesAMachineThatNeverReports(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	r := newFixture(t).runMachines(3*time.Second, 1, 3)
 	assert.False(t, r.Passed)
@@ -161,6 +163,7 @@ func TestRunNamesAMachineThatNeverReports(t *testing.T) {
 }
 
 func TestRunNamesAMachineThatFailsAfterItReported(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	f := newFixture(t)
 	f.scenario.Expect.MaxMissingMachines = 1
@@ -232,6 +235,7 @@ func TestBarrierGivesAllMachinesOneTime(t *testing.T) {
 }
 
 func TestBarrierWaitsForASlowMachineButNotForALostOne(t *testing.T) {
+	slowtest.Skip(t)
 	const timeout, lastIndex = 8 * time.Second, machineCount - 1
 	for name, expectedAbsent := range map[string][]int{"slow": nil, "lost": {lastIndex}} {
 		t.Run(name, func(t *testing.T) {

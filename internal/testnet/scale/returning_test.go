@@ -24,6 +24,7 @@ import (
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // returnStudy starts complete peers with the route cache of a run long ago.
@@ -122,6 +123,7 @@ func (m monitorStarter) startMember(address netip.AddrPort) {
 }
 
 func TestPeerWithAnOldRouteCacheRegistersAValidContact(t *testing.T) {
+	slowtest.Skip(t)
 	const peerCount, observedSeconds = 40, 900
 	for _, onlineShare := range []float64{0.55, 0.15, 0.05} {
 		t.Run(fmt.Sprint(onlineShare), func(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
+	slowtest.Skip(t)
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
 	s.Pollen.GroupSize, s.Attack.Share = 16, 0.02

@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestKnownBugFewReachableMembersLimitTheLoadOfTheirGroup(t *testing.T) {
+	slowtest.Skip(t)
 	result := runOverload(t, "few_reachable_members", 0)
 	require.True(t, result.Check.Passed(), result.Check.Examples)
 	control := simulateOverload(t, "few_reachable_members", 0, func(s *scenario.Scenario) { s.Network.NAT = nil })

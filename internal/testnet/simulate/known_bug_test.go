@@ -11,11 +11,13 @@ import (
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // 36 members survive, and the 4 colluders among them sign nothing. No automatic recovery is safe from the other 32.
 // The package node has the same case with the operator's command.
 func TestKnownBugMajorityWithSilentColludersNeedsTheOperator(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	loaded, err := scenario.Load("../../../scenarios/adversary/majority_with_colluders.toml")
 	require.NoError(t, err)

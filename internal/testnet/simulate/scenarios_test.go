@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // shrinkScenario gives s two groups of a quarter of the full size, few records and little growth. Its faults keep their times.
@@ -28,6 +29,7 @@ func shrinkScenario(t *testing.T, s *scenario.Scenario) {
 
 // The limits on speed of the scenarios need their full size.
 func TestScenariosGiveNoWrongAnswer(t *testing.T) {
+	slowtest.Skip(t)
 	const maxDuration = 30 * time.Minute
 	t.Parallel()
 	paths, err := filepath.Glob("../../../scenarios/*.toml")

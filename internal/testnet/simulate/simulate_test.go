@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func keepScenario(*scenario.Scenario) {}
@@ -51,6 +52,7 @@ func runSmallScenario(t *testing.T, seed uint64, configure func(*scenario.Scenar
 }
 
 func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	history := runSmallScenario(t, 1, keepScenario, simulate.Options{})
 	require.Equal(t, history, runSmallScenario(t, 1, keepScenario, simulate.Options{}))
@@ -58,6 +60,7 @@ func TestSeedReproducesScenarioWithAllStrategies(t *testing.T) {
 }
 
 func TestSeedReproducesColdClientsWithAllStrategies(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	history := runSmallScenario(t, 1, useColdClients, simulate.Options{})
 	require.Equal(t, history, runSmallScenario(t, 1, useColdClients, simulate.Options{}))
@@ -65,6 +68,7 @@ func TestSeedReproducesColdClientsWithAllStrategies(t *testing.T) {
 
 // A run has too few agreements to give each of several tactics the first rank. A tactic that is named must act.
 func TestEachTacticOfAgreementActsWithoutRivals(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	for _, tactic := range []string{"mirrored_vote", "hidden_decision"} {
 		t.Run(tactic, func(t *testing.T) {
@@ -77,6 +81,7 @@ func TestEachTacticOfAgreementActsWithoutRivals(t *testing.T) {
 }
 
 func TestSeedReproducesAParallelRun(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	options := simulate.Options{IsParallel: true, SeedFingers: true}
 	history := runSmallScenario(t, 1, keepScenario, options)
@@ -84,6 +89,7 @@ func TestSeedReproducesAParallelRun(t *testing.T) {
 }
 
 func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	loaded, err := scenario.Load("../../../scenarios/record_kinds.toml")
 	require.NoError(t, err)

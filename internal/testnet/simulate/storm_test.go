@@ -9,9 +9,11 @@ import (
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestKnownBugStormMoreThanDoublesTheUpload(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	loaded, err := scenario.Load("../../../scenarios/storm_gradual.toml")
 	require.NoError(t, err)

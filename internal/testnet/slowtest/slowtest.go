@@ -1,4 +1,4 @@
-// Package slowtest excludes the packages whose tests start whole networks from go test -short.
+// Package slowtest keeps go test -short quick.
 package slowtest
 
 import (
@@ -6,9 +6,18 @@ import (
 	"testing"
 )
 
-// Run is m.Run, unless the -short flag is set.
+// Skip skips t under the -short flag. It is the first statement of a test that needs over about a second.
+func Skip(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("slow test")
+	}
+}
+
+// Run is m.Run, unless the -short flag is set. New tests use Skip.
 func Run(m *testing.M) {
-	if flag.Parse(); !testing.Short() {
+	flag.Parse()
+	if !testing.Short() {
 		m.Run()
 	}
 }
