@@ -73,9 +73,6 @@ func (c *Client) startDraft(
 	ctx context.Context, operation string, subject any, key *Key, draft Record, options []WriteOption,
 ) *PendingWrite {
 	chosen, err := applyOptions(options, draft.Kind, false)
-	if err == nil && draft.Kind == KindRevocation {
-		err = c.readPreconditions(ctx, Address{key.Owner(), draft.Name}, chosen)
-	}
 	if err != nil {
 		return newFailedWrite(wrapError(operation, subject, err))
 	}
@@ -95,34 +92,14 @@ func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingW
 // StartPutSigned is [Client.StartPut] for a record that was signed elsewhere, with the result of
 // [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent put has a higher sequence. If a conditional
 // write has one, or with a precondition any write, it fails with ErrSuperseded: sign again with a new sequence.
-func (c *Client) StartPutSigned(ctx context.Context, signed *Record, options ...WriteOption) (pending *PendingWrite) {
+func (c *Client) StartPutSigned(ctx context.Context, signed *Record, options ...WriteOption) *PendingWrite {
 	chosen, err := applyOptions(options, signed.Kind, true)
-	if err == nil && chosen.preconditions != nil {
-		var release func()
-		if release, err = c.getDaemon().LockKey(ctx, signed.Address().deriveKey()); err == nil {
-			defer func() {
-				<-pending.finished
-				release()
-			}()
-			err = c.readPreconditions(ctx, signed.Address(), chosen)
-		}
-	}
 	if err != nil {
 		return newFailedWrite(wrapError("publish", signed.Address(), err))
 	}
 	converted := chosen.toInternal()
-	converted.IsReserved = !chosen.failsIfNewer
-	converted.RequiresNewest = converted.Condition != nil
+	converted.AllowsNewer = !chosen.failsIfNewer
 	return c.startPublish(ctx, []*Record{signed}, converted)
-}
-
-// readPreconditions tests the preconditions of a write whose lookup.WriteOptions.Condition has no effect.
-func (c *Client) readPreconditions(ctx context.Context, address Address, chosen writeOptions) error {
-	if chosen.preconditions == nil {
-		return nil
-	}
-	current, err := c.getDaemon().Get(ctx, address.deriveKey(), lookup.GetOptions{})
-	return cmp.Or(err, current.Err, chosen.checkPreconditions(current))
 }
 
 func (c *Client) startPublish(ctx context.Context, records []*Record, options lookup.WriteOptions) *PendingWrite {
@@ -146,7 +123,7 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, options lo
 // GetNextSequence returns the sequence number for a record to be signed elsewhere. It is above that of every write
 // that was sent before the call, and above the earlier results of c.
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
-	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).ReserveSequence)
+	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).GetNextSequence)
 }
 
 // ProposeSequence is [Client.GetNextSequence]. ballot is always nil.
@@ -168,7 +145,7 @@ func (c *Client) GetExpiry(ctx context.Context, lifetime time.Duration) (time.Ti
 	defer cancel()
 	now, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(time.Time, error)) env.Cancel {
 		// The key only selects the first group to ask.
-		return n.Client.GetTimeOfAnyGroup(Address{Name: rand.Text()}.deriveKey(), lifetime, timeout, finish)
+		return n.Client.GetTimeOfAnyGroup(Address{Name: rand.Text()}.deriveKey(), timeout, finish)
 	})
 	if err != nil {
 		return time.Time{}, wrapError("get expiry for", lifetime, err)

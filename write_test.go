@@ -3,6 +3,7 @@ package pollen_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -34,27 +35,34 @@ func TestStoredWriteIsSaved(t *testing.T) {
 	require.False(t, time.Now().Before(last.SavedAt()))
 }
 
-func TestFailedWriteIsOutrankedAfterRestart(t *testing.T) {
+func TestWriteThatReachesNoQuorumHasNoEffect(t *testing.T) {
 	t.Parallel()
 	network, key := pollentest.New(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
-	options := pollen.Options{CacheDirectory: t.TempDir()}
-	client, err := pollen.Open(network.Network, options)
-	require.NoError(t, err)
+	client := network.NewClient()
 	require.NoError(t, client.Ping(t.Context()))
 	require.NoError(t, network.Peers[0].Close())
 	failed := signDraft(t, network.Network, key, pollen.Record{Name: "a", Sequence: 1 << 51})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	require.ErrorIs(t, client.Publish(ctx, failed), pollen.ErrOutcomeUnknown)
-	require.NoError(t, client.Close())
+	err := client.Publish(ctx, failed)
+	require.ErrorIs(t, err, pollen.ErrUnavailable)
+	require.NotErrorIs(t, err, pollen.ErrOutcomeUnknown)
 
 	member, err := peer.Start(network.Network, peer.Options{DataDirectory: filepath.Join(filepath.Dir(network.File), "peer0")})
 	require.NoError(t, err)
 	defer member.Close()
-	client, err = pollen.Open(network.Network, options)
+	_, err = client.Get(t.Context(), failed.Address())
+	require.ErrorIs(t, err, pollen.ErrNotFound)
+}
+
+func TestOpenRemovesTheSequenceFilesOfEarlierReleases(t *testing.T) {
+	network, cacheDirectory := sharedNetwork().Network, t.TempDir()
+	obsolete := filepath.Join(cacheDirectory, "sequences-"+network.ID()[:16])
+	require.NoError(t, os.MkdirAll(filepath.Join(obsolete, "7-00"), 0o700))
+	client, err := pollen.Open(network, pollen.Options{CacheDirectory: cacheDirectory})
 	require.NoError(t, err)
 	defer client.Close()
-	require.Greater(t, putValue(t, client, key, "a", "later").Sequence, failed.Sequence)
+	require.NoDirExists(t, obsolete)
 }
 
 func TestRefusedFutureEraDoesNotBlockLaterWrites(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/peer"
 )
 
@@ -54,7 +53,6 @@ var knownCauses = []commandError{
 	{pollen.ErrPreconditionFailed, exitPreconditionFailed, "nothing was written; read the record again, and repeat the change"},
 	{pollen.ErrNotFound, exitNotFound, ""},
 	{pollen.ErrRevoked, exitError, "use another name or a new key"},
-	{lookup.ErrSequenceNotSaved, exitError, `name a writable --cache-dir, or pass --cache-dir="" to write without one`},
 	{pollen.ErrReopened, exitUnavailable, "the owner must write this record again"},
 	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered in time; try again, or find the cause with "pollen status" and "pollen get --trace"`},
 	{pollen.ErrInvalid, exitUsage, ""},

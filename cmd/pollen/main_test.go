@@ -163,7 +163,8 @@ func TestCacheDirectoryIsAPathLikeTheOthers(t *testing.T) {
 		s.run(0, "put", "--config=conf/config.toml", "a")
 		require.DirExists(t, filepath.Join(s.home, expected))
 	}
-	require.Contains(t, s.run(exitError, "put", "--cache-dir=conf/config.toml", "a").stderr, `--cache-dir=""`)
+	// A write needs no usable cache.
+	s.run(0, "put", "--cache-dir=conf/config.toml", "a")
 	s.run(0, "put", "--cache-dir=", "a")
 }
 

@@ -29,7 +29,8 @@ func buildKeyFilter(index store.Index, prefix keyspace.Prefix, salt uint64) keyF
 	return filter
 }
 
-// findPosition uses multiply-shift hashing on the end of key, which is itself a hash.
+// findPosition uses multiply-shift hashing on the end of key, which is itself a hash. The three keys of a name must share
+// a position, because a member that holds a record acknowledges the promises up to it. spec/promise.pml checks that.
 func (f keyFilter) findPosition(key keyspace.Key) uint64 {
 	position, _ := bits.Mul64(binary.BigEndian.Uint64(key[len(key)-8:])*(f.salt|1), 8*uint64(len(f.bits)))
 	return position

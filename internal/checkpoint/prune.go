@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -23,7 +24,7 @@ const (
 	maxSampleInterval = 16 * callTimeout
 )
 
-// pruner discards the keys that a quorum of frozen, running members lacks: none of them can have been
+// pruner discards the keys of the names that a quorum of frozen, running members lacks: none of them can have been
 // saved. A client can write different records to each member. Without pruning, a checkpoint would
 // hold their union, which is many times what the quota of a range allows.
 //
@@ -67,7 +68,8 @@ func (p *pruner) scheduleSample(sampleCount int) {
 func (p *pruner) countPageBits() uint8 {
 	prefix := p.signer.handoff.predecessor.Prefix
 	recordCount, _ := p.signer.frozen.Usage(prefix)
-	return min(uint8(bits.Len64(recordCount/maxPageKeyCount)), keyspace.MaxPrefixLength-prefix.Length)
+	// A page must have all keys of a name.
+	return min(uint8(bits.Len64(recordCount/maxPageKeyCount)), record.SharedKeyBits-prefix.Length)
 }
 
 func (p *pruner) buildPage(index uint64) page {

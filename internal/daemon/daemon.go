@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -123,7 +126,8 @@ func (d *Daemon) start(options Options) (err error) {
 		return err
 	}
 	if options.DataDirectory != "" {
-		d.openSequenceLog(options.DataDirectory)
+		// Releases up to fa62737 kept the sequences of their writes there. Nothing reads what a failed removal leaves.
+		_ = os.RemoveAll(filepath.Join(options.DataDirectory, fmt.Sprintf("sequences-%x", d.network.ID[:8])))
 	}
 	savedRevision, savedSupervisor := d.network.Revision, d.network.Supervisor.Address
 	d.run(d.node.Receive)

@@ -21,7 +21,6 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -143,9 +142,7 @@ func TestConditionalWritesOfTwoExternalSignersLoseNoUpdate(t *testing.T) {
 	for round := 0; round < 200 && statuses[1] != 200; round++ {
 		statuses = a.putIfMatch(t, 2)
 	}
-	knownbug.ExpectFailure(t, "two writes of one version succeeded", func(t require.TestingT) {
-		require.Equal(t, 412, statuses[1], "two writes of one version succeeded")
-	})
+	require.Equal(t, 412, statuses[1], "two writes of one version succeeded")
 }
 
 func TestExpiredSignedRecordIsRefusedOnlyOnRequest(t *testing.T) {

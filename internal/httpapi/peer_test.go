@@ -185,7 +185,7 @@ func (a *apiTest) testSignedRecords(t *testing.T) {
 
 	a.expect(t, 200, call{"putSignedRecord", "/v1/records/" + address + "?if_newer=succeed", a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 3}), nil})
 	require.NotContains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 4}))).body, "outcome_unknown")
-	require.Contains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 5}))).body, `"outcome_unknown":true`)
+	require.NotContains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 5}))).body, "outcome_unknown")
 	require.Contains(t, a.expect(t, 400, publish(strings.Replace(signed, `"5"`, `"6"`, 1))).body, "signature")
 	require.Contains(t, a.expect(t, 400, publish(a.signJSON(t, key, pollen.Record{Name: "other", Sequence: 9}))).body, "signed for")
 	require.Contains(t, a.expect(t, 400, publish("raw value")).body, "/v1/records/self/")

@@ -14,7 +14,6 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/pollentest"
 )
@@ -76,7 +75,7 @@ func TestConditionalWriteOfASignedRecordBelowItsBaseFails(t *testing.T) {
 	a.expect(t, 409, call{"putSignedRecord", target, a.signJSON(t, key, pollen.Record{Name: "list", Sequence: 2}), []string{"If-Match", etag}})
 }
 
-func TestKnownBugFailedPreconditionDelaysAPutOfANameThatIsAhead(t *testing.T) {
+func TestFailedPreconditionDelaysNoPutOfANameThatIsAhead(t *testing.T) {
 	a, key := newAPITest(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
 	device, err := peer.Start(a.network.Network, peer.Options{DataDirectory: t.TempDir(), APIAddress: httpapi.DefaultAddress, APIKey: key, ClientOnly: true})
 	require.NoError(t, err)
@@ -93,5 +92,5 @@ func TestKnownBugFailedPreconditionDelaysAPutOfANameThatIsAhead(t *testing.T) {
 	}](t, a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address}).body)
 	a.expect(t, 412, publish(next.Sequence, "If-None-Match", "*"))
 	status, _, body := callDevice(t, device, http.MethodPut, "value", http.Header{})
-	knownbug.ExpectFailure(t, "unavailable: .*timeout", func(t require.TestingT) { require.Equal(t, http.StatusOK, status, body) })
+	require.Equal(t, http.StatusOK, status, body)
 }

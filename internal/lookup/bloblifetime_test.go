@@ -28,7 +28,7 @@ func TestBlobWithALifetimeAsksAnotherRangeForTheTime(t *testing.T) {
 	}
 	require.Zero(t, unsentCount, "blobs got no time")
 	require.NoError(t, static.Await(c, func(onDone func(error)) {
-		writer.Client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, 0, func(_ time.Time, err error) { onDone(err) })
+		writer.Client.GetTimeOfAnyGroup(keyspace.Key{0xff}, 0, func(_ time.Time, err error) { onDone(err) })
 	}))
 }
 
@@ -38,7 +38,10 @@ func TestBlobsWithALifetimeInAnUnavailableRangeBlockNoOtherRange(t *testing.T) {
 	lower := c.StartGroup("0", 1, c.AddMembers(4))
 	writer := c.AddReader(lower, c.StartGroup("1", 1, others))
 	static.KillPeers(others)
-	name := findNameApartFromBallot(c, lower.Config().Prefix, "pointer")
+	name := "pointer"
+	for !lower.Config().Prefix.Contains(record.DeriveKey(c.Owner.ID(), name)) {
+		name += "+"
+	}
 	for index := range 60 {
 		startPut(c, writer, c.Owner, record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%2500d", index)}, lookup.WriteOptions{Lifetime: time.Hour})
 		require.NoError(t, runPut(c, writer, record.Record{Name: name, Value: make([]byte, record.MaxValueSize)}, lookup.WriteOptions{Timeout: 4 * time.Second}).err)
@@ -56,5 +59,16 @@ func TestLifetimeOfABlobExcludesItsWaitInTheQueue(t *testing.T) {
 	awaitPuts(c, outcomes...)
 	for _, outcome := range outcomes {
 		require.NoError(t, outcome.err)
+	}
+}
+
+func TestExpiredBlobThatMustBeLiveIsNotSent(t *testing.T) {
+	c := static.New(t)
+	writer, options := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4))), lookup.WriteOptions{RequiresLive: true}
+	draft := record.Record{Kind: record.KindBlob, Sequence: 1, ExpiresAt: uint64(c.WallTime().Unix() - 5)}
+	writer.SetClockOffset(-time.Hour)
+	for _, err := range []error{runPut(c, writer, draft, options).err, writeWith(c, writer, options, c.Sign(draft))} {
+		require.ErrorIs(t, err, lookup.ErrUnavailable)
+		require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
 	}
 }

@@ -1,7 +1,7 @@
 // Package lookup is the client's side of Pollen: quorum reads and writes.
 //
 // A routing.Router finds the proven configuration of a key. A collection.Call collects votes from its members, and
-// an operation (a read or a write batch) decides from those votes. All methods and callbacks run
+// an operation (a read, or a round of a write) decides from those votes. All methods and callbacks run
 // on the thread of the env.Env, and no callback runs from inside the method that received it.
 //
 // A call that arrives during a read of its key shares the next read, not the running one, so that
@@ -20,8 +20,6 @@ import (
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/lookup/writequeue"
 	"pollen.example/pollen/internal/lru"
-	"pollen.example/pollen/internal/quorum"
-	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -35,7 +33,7 @@ var (
 	// ErrReopened accompanies ErrUnavailable if a quorum answered, but the key has no version in
 	// the current era of its range.
 	ErrReopened = errors.New("range was reopened")
-	// ErrSuperseded says that the key has a different record with the same or a higher sequence.
+	// ErrSuperseded says that the key has a different record, or the promise of one, with the same or a higher sequence.
 	ErrSuperseded = errors.New("superseded")
 	// ErrQuota says that the range is full.
 	ErrQuota = errors.New("quota exceeded")
@@ -64,18 +62,15 @@ type Client struct {
 	writeLatency time.Duration
 	// latestReads holds the newest unfinished read of each key, except traced ones.
 	latestReads map[keyspace.Key]*read
-	// puts holds the unfinished Put operations of each key, oldest first.
-	puts map[keyspace.Key][]*put
-	// reservations holds the highest sequence of each key that was reserved or passed to Write, until it is stored.
-	reservations *lru.Cache[keyInEra, reservedSequence]
-	sent         sentSequences
-	ownSequences *lru.Cache[keyspace.Key, ownSequence]
-	// residueSalt is zero until deriveResidue draws it.
-	residueSalt      uint64
+	// puts holds the queue of each key that has an unfinished Put.
+	puts map[keyspace.Key]*putQueue
+	// ownSequences holds the latest sequence that the client has chosen for each key.
+	ownSequences *lru.Cache[keyspace.Key, uint64]
+	// promiseSalt tells the fences of this client from those of another with an equal record. It is drawn at its first use.
+	promiseSalt      uint64
 	latestTimeSample timeSample
-	// The queries for an expiry last until they have a usable median, and those for a sequence do not.
-	expiryTimeQueries, sequenceTimeQueries timeQueryPool
-	watches                                *watch.Set
+	timeQueries      timeQueryPool
+	watches          *watch.Set
 }
 
 // NewClient returns a Client.
@@ -84,17 +79,10 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
-		reservations: lru.New[keyInEra, reservedSequence](maxReservations), sent: sentSequences{highest: map[keyInEra]uint64{}, attempted: map[keyInEra]record.Version{}},
-		ownSequences: lru.New[keyspace.Key, ownSequence](maxOwnSequences), puts: map[keyspace.Key][]*put{}, latestReads: map[keyspace.Key]*read{},
+		ownSequences: lru.New[keyspace.Key, uint64](maxOwnSequences), puts: map[keyspace.Key]*putQueue{},
+		latestReads: map[keyspace.Key]*read{},
 	}
-	c.expiryTimeQueries = timeQueryPool{client: c, query: c.sampleNetworkTime}
-	c.sequenceTimeQueries = timeQueryPool{client: c, query: func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
-		// A local clock that fits even a disputed median needs no further votes.
-		isSufficient := func(median quorum.MedianTime) bool {
-			return median.IsUsable() || e.WallTime().Sub(median.Time).Abs() <= maxClockError
-		}
-		return c.queryNetworkTime(key, deadline, 0, isSufficient, onDone)
-	}}
+	c.timeQueries.client = c
 	c.collector = collection.New(e, t, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})
 	return c

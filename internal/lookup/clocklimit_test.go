@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // listMisorderedOffsets returns the errors of two equal clocks at which a failed put outranks one that comes a second later.
@@ -75,8 +74,5 @@ func TestClocksThatAgreeKeepTheirOrderIfTheMediansOfTwoQuorumsDifferWidely(t *te
 }
 
 func TestClocksThatAgreeKeepTheirOrderIfNoMajorityOfMembersAgrees(t *testing.T) {
-	offsets := listMisorderedOffsets(t, 8*time.Second, -8*time.Second)
-	knownbug.ExpectFailure(t, "the failed put outranks the later one", func(t require.TestingT) {
-		require.Empty(t, offsets, "the failed put outranks the later one")
-	})
+	require.Empty(t, listMisorderedOffsets(t, 8*time.Second, -8*time.Second))
 }

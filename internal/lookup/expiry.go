@@ -40,11 +40,10 @@ type clockQuery struct {
 	onDone func()
 }
 
-// findKnownExpiry returns the state of held by the cache or the latest clockQuery. A write needs only the
-// version, so it waits neither for the clocks nor for a value that was erased.
+// findKnownExpiry returns the state of held by the cache or the latest clockQuery.
 func (r *read) findKnownExpiry(held quorum.Candidate) quorum.Expiry {
 	switch {
-	case r.isForWrite || r.client.cache.hasExpired(r.call.Key, held.Version):
+	case r.client.cache.hasExpired(r.call.Key, held.Version):
 		return quorum.ExpiryPassed
 	case r.check != nil && r.check.result != nil:
 		return r.check.result.DecideExpiry(held)

@@ -11,9 +11,6 @@ import (
 // The fixture imports this package, so its tests are external. This file gives them the internals that they inspect.
 
 const (
-	MaxBallotStep         = maxBallotStep
-	MinContendedStep      = minContendedStep
-	ClockWaitMargin       = clockWaitMargin
 	ClockShift            = clockShift
 	CachedRecordOverhead  = cachedRecordOverhead
 	MaxCachedBlobs        = maxCachedBlobs
@@ -22,18 +19,10 @@ const (
 	WorkSliceDelay        = workSliceDelay
 	WorkSliceSize         = workSliceSize
 	LateVoteTimeout       = lateVoteTimeout
-	MaxClockError         = maxClockError
 	MaxClockSequence      = maxClockSequence
-	MaxOwnSequences       = maxOwnSequences
-	MaxSequenceLead       = maxSequenceLead
 )
 
-var (
-	ComputeMaxVoteAge = computeMaxVoteAge
-	GetVersion        = getVersion
-	ConvertToSequence = convertToSequence
-	DeriveBallotName  = deriveBallotName
-)
+var GetVersion = getVersion
 
 func (c *Client) Remember(r *record.Record, isConfirmed bool) {
 	c.cache.remember(observation{GetResult: GetResult{Record: r}, isConfirmed: isConfirmed})
@@ -44,10 +33,8 @@ func (c *Client) CountConfirmed() int                           { return c.cache
 func (c *Client) CountLatestReads() int                         { return len(c.latestReads) }
 func (c *Client) CountReads() int                               { return c.collector.CountReads() }
 func (c *Client) CountWrites() int                              { return c.writes.Count() }
-func (c *Client) CountReservations() int                        { return c.reservations.Len() }
 func (c *Client) GetRanker() *fanout.Ranker                     { return c.ranker }
 func (c *Client) GetHotRead(key keyspace.Key) *aggregation.Read { return c.latestReads[key].hot }
-func (c *Client) SetResidueSalt(salt uint64)                    { c.residueSalt = salt }
 func (c *Client) SetWriteQueue(queue *writequeue.Queue)         { c.writes = queue }
 
 func (c *Client) CountOperations() int {
@@ -55,5 +42,5 @@ func (c *Client) CountOperations() int {
 }
 
 func (c *Client) HasTimeQueries() bool {
-	return len(c.expiryTimeQueries.waiters)+len(c.expiryTimeQueries.running) > 0
+	return len(c.timeQueries.waiters)+len(c.timeQueries.running) > 0
 }

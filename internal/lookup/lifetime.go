@@ -2,47 +2,46 @@ package lookup
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 )
 
-// lifetimeCheck keeps a batch with WriteOptions.RequiresLive from replacing a value by an expired one.
-//
-// The local clocks miss a pause of the whole machine, so the members are asked to refuse the record if it
-// has expired by their clocks. Those may be wrong too. So a refusal only makes the batch measure the
-// network time again, which then decides for one round.
-type lifetimeCheck struct {
-	isRefused, isMeasuring bool
-	// measuredRound is the round of the call in which the latest measurement ended.
-	measuredRound int
-	cancelQuery   env.Cancel
+// The votes of a write carry the members' clocks if its record has an expiry to check. A writer that is paused after its
+// prepare may still deliver an expired value, but every write that began later outranks that.
+
+func computeExpiry(now time.Time, lifetime time.Duration) uint64 {
+	return uint64(max(now.Add(lifetime).Round(time.Second).Unix(), 1))
 }
 
-// reviewLifetime runs before each send. It ends b if the record has expired, and reports whether b must wait.
-func (b *batch) reviewLifetime() (isSuspended bool) {
-	check, sent := &b.lifetime, b.entries[0].record
-	if !b.job.requiresLive(sent) || check.isMeasuring {
-		return check.isMeasuring
+// isLiveAt reports whether r has an expiry time, and that is after now.
+func isLiveAt(r *record.Record, now time.Time) bool { return r.ExpiresAt > uint64(max(now.Unix(), 0)) }
+
+// expiresBetween reports whether one of records is live at start, and not at end.
+func expiresBetween(records []*record.Record, start, end time.Time) bool {
+	return slices.ContainsFunc(records, func(r *record.Record) bool { return isLiveAt(r, start) && !isLiveAt(r, end) })
+}
+
+func newLifetimeError(r *record.Record) error {
+	return fmt.Errorf("%w: the lifetime of record %q ended before a quorum had stored it", ErrUnavailable, r.Name)
+}
+
+// needsExpiryCheck reports whether checkExpiry can fail for r.
+func (c *Client) needsExpiryCheck(r *record.Record, options WriteOptions) bool {
+	return r.ExpiresAt != 0 && options.RequiresLive || isLiveAt(r, c.env.WallTime())
+}
+
+// checkExpiry fails if r has expired by measured, which may be zero, against the expectation of its writer. It would
+// replace a value by an expired one.
+func (c *Client) checkExpiry(r *record.Record, options WriteOptions, measured timeSample) error {
+	switch {
+	case measured.time.IsZero() || !c.needsExpiryCheck(r, options) || isLiveAt(r, measured.median.Time):
+		return nil
+	case options.RequiresLive:
+		return newLifetimeError(r)
 	}
-	if b.job.expiresWithin(0) {
-		b.fail(fmt.Errorf("%w: the lifetime of record %q ended before a quorum had stored it", ErrUnavailable, sent.Name))
-		return true
-	}
-	check.isRefused = check.isRefused || b.call.GetTarget().FilterStatus(message.VotePaused) != 0
-	isNewRound := check.isRefused && b.call.GetRound() > check.measuredRound
-	if isNewRound || b.job.mayExpireWithin(0) {
-		check.isMeasuring = true
-		check.cancelQuery = b.client.expiryTimeQueries.awaitSample(b.call.Key, b.job.deadline, func(sample timeSample, err error) {
-			if err != nil {
-				b.fail(err)
-				return
-			}
-			if b.job.timeSample, check.isMeasuring = sample, false; isNewRound {
-				b.write.RequiresLive, check.measuredRound = false, b.call.GetRound()
-			}
-			b.call.Advance()
-		})
-	}
-	return check.isMeasuring
+	return fmt.Errorf("%w: record %q expired at %s, and the local clock is %s behind the network; set the clock, or give a lifetime",
+		record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339),
+		measured.time.Sub(c.env.WallTime()).Round(time.Second))
 }

@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/quorum"
-	"pollen.example/pollen/internal/record"
 )
 
 const (
@@ -41,10 +40,12 @@ type timeSample struct {
 	startedAt, endedAt clockReading
 }
 
+func (s timeSample) getDuration() time.Duration { return s.endedAt.since(s.startedAt) }
+
 func (s timeSample) extrapolate(now clockReading) time.Time { return s.time.Add(now.since(s.endedAt)) }
 
-// estimateNetworkTime extrapolates the latest result of GetNetworkTime, and reports whether that is still
-// valid. It misses a slew and a pause of all local clocks, so no write may depend on it.
+// estimateNetworkTime extrapolates the latest measurement, and reports whether that is still
+// valid. It misses a slew and a pause of all local clocks, so a write uses it only as a guess.
 func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
 	local, measured := c.readClocks(), c.latestTimeSample.endedAt
 	if measured.wall.IsZero() {
@@ -54,44 +55,27 @@ func (c *Client) estimateNetworkTime() (now time.Time, isRecent bool) {
 	return c.latestTimeSample.time.Add(wallAge), age <= maxEstimateAge && (wallAge-age).Abs() <= maxClockStep
 }
 
-// GetNetworkTime passes the median time of the group of key to onDone, to within about a
-// second. It repeats a query that took too long for that.
-func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	return c.GetTimeForLifetime(key, 0, timeout, onDone)
-}
-
-// GetTimeForLifetime is GetNetworkTime, whose result may be earlier by as much as lifetime allows.
-func (c *Client) GetTimeForLifetime(key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	return c.measureNetworkTime(c.expiryTimeQueries.awaitSample, key, lifetime, timeout, onDone)
-}
-
-// GetTimeOfAnyGroup is GetTimeForLifetime, and also asks other groups while that of key does not answer.
-func (c *Client) GetTimeOfAnyGroup(key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	return c.measureNetworkTime(c.expiryTimeQueries.awaitSampleOfAnyGroup, key, lifetime, timeout, onDone)
-}
-
-// computeMaxVoteAge returns the age of the time votes from which lifetime may count.
-func computeMaxVoteAge(lifetime time.Duration) time.Duration {
-	return max(maxTimeVoteAge, lifetime/lifetimeDivisor)
-}
-
-func (c *Client) measureNetworkTime(awaitSample timeQuery, key keyspace.Key, lifetime, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
-	var cancel env.Cancel
-	var handleSample func(timeSample, error)
-	deadline := c.computeDeadline(timeout)
-	handleSample = func(sample timeSample, err error) {
-		duration := sample.endedAt.since(sample.startedAt)
-		if err == nil && duration > computeMaxVoteAge(lifetime) {
-			cancel = awaitSample(key, deadline, handleSample)
-			return
-		}
-		if err == nil && duration <= maxTimeVoteAge {
-			c.latestTimeSample = sample
-		}
-		onDone(sample.time, err)
+// extrapolateTime returns measured, advanced to the present. If that is zero, it returns a guess from the local clock and
+// its last known offset.
+func (c *Client) extrapolateTime(measured timeSample) timeSample {
+	local := c.readClocks()
+	// Only monotonic time is added, because the wall clock may have stepped forward.
+	now := measured.time.Add(local.monotonic - measured.endedAt.monotonic)
+	if measured.time.IsZero() {
+		now, _ = c.estimateNetworkTime()
 	}
-	cancel = awaitSample(key, deadline, handleSample)
-	return func() { cancel() }
+	return timeSample{time: now, startedAt: local, endedAt: local}
+}
+
+// GetNetworkTime passes the median time of the group of key to onDone. That was true, to within about a second, at some
+// moment of the call.
+func (c *Client) GetNetworkTime(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	return c.timeQueries.awaitSample(key, c.computeDeadline(timeout), func(s timeSample, err error) { onDone(s.time, err) })
+}
+
+// GetTimeOfAnyGroup is GetNetworkTime, and also asks other groups while that of key does not answer.
+func (c *Client) GetTimeOfAnyGroup(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel {
+	return c.timeQueries.awaitSampleOfAnyGroup(key, c.computeDeadline(timeout), func(s timeSample, err error) { onDone(s.time, err) })
 }
 
 // sampleNetworkTime queries the group until a majority of its clocks support their median. The result is
@@ -100,7 +84,7 @@ func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onD
 	var cancel env.Cancel
 	var startAttempt func(attempt int)
 	startAttempt = func(attempt int) {
-		cancel = c.queryNetworkTime(key, deadline, attempt, quorum.MedianTime.IsExact, func(sample timeSample, err error) {
+		cancel = c.queryNetworkTime(key, deadline, attempt, func(sample timeSample, err error) {
 			if err == nil && !sample.median.IsUsable() {
 				startAttempt(attempt + 1)
 				return
@@ -115,37 +99,30 @@ func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onD
 	return func() { cancel() }
 }
 
-// queryNetworkTime makes one query. It asks more members than a quorum unless isSufficient holds for their
-// median. The median of the result may be unusable.
-func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, attempt int, isSufficient func(quorum.MedianTime) bool, onDone func(timeSample, error)) env.Cancel {
-	query := &clockQuery{attempt: attempt, deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool { return t.IsQuorum(t.Voted()) && isSufficient(t.FindMedianTime()) }}
+// queryNetworkTime makes one query. It asks more members than a quorum unless their median is exact. The median of the
+// result may be unusable.
+func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, attempt int, onDone func(timeSample, error)) env.Cancel {
+	query := &clockQuery{attempt: attempt, deadline: message.DeadlineNow, isDecisive: func(t *collection.Tally) bool {
+		return t.IsQuorum(t.Voted()) && t.FindMedianTime(t.Voted()).IsExact()
+	}}
 	query.onDone = func() {
-		// The votes are rounded down, and were cast during the query. A local clock that fits them is more exact.
-		earliest, startedAt, endedAt := query.result.FindMedianTime(), query.startedAt, c.readClocks()
-		width, now := time.Second+min(endedAt.since(startedAt), maxTimeVoteAge), endedAt.wall
-		if now.Before(earliest.Time) || now.After(earliest.Add(width)) {
-			now = earliest.Add(width / 2)
-		}
-		onDone(timeSample{now, earliest, startedAt, endedAt}, nil)
+		onDone(c.buildTimeSample(query.result.FindMedianTime(query.result.Voted()), query.startedAt), nil)
 	}
 	query.createCall(c, key, deadline, nil).StartNamedRead()
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
 	return query.call.Stop
 }
 
-// isLiveAt reports whether r has an expiry time, and that is after now.
-func isLiveAt(r *record.Record, now time.Time) bool { return r.ExpiresAt > uint64(max(now.Unix(), 0)) }
-
-// checkExpiry fails if r is live by the local clock only. It would replace a value by an expired one.
-func (c *Client) checkExpiry(r *record.Record, networkTime time.Time) error {
-	if local := c.env.WallTime(); isLiveAt(r, local) && !isLiveAt(r, networkTime) {
-		return fmt.Errorf("%w: record %q expired at %s, and the local clock is %s behind the network; set the clock, or give a lifetime",
-			record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339), networkTime.Sub(local).Round(time.Second))
+// buildTimeSample returns the result of votes that were cast since startedAt. A good one becomes the client's estimate.
+func (c *Client) buildTimeSample(median quorum.MedianTime, startedAt clockReading) timeSample {
+	sample := timeSample{median: median, startedAt: startedAt, endedAt: c.readClocks()}
+	// The votes are rounded down. A local clock that fits them is more exact.
+	width := time.Second + min(sample.getDuration(), maxTimeVoteAge)
+	if sample.time = sample.endedAt.wall; sample.time.Before(median.Time) || sample.time.After(median.Add(width)) {
+		sample.time = median.Add(width / 2)
 	}
-	return nil
-}
-
-// needsExpiryCheck reports whether checkExpiry or reviewLifetime can fail for r.
-func (c *Client) needsExpiryCheck(r *record.Record, options WriteOptions) bool {
-	return r.ExpiresAt != 0 && options.RequiresLive || isLiveAt(r, c.env.WallTime())
+	if median.IsUsable() && sample.getDuration() <= maxTimeVoteAge {
+		c.latestTimeSample = sample
+	}
+	return sample
 }

@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,35 +10,32 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// lifetimeDivisor gives the share of its lifetime that a value may lose to the age of the time votes, if
-// that exceeds maxTimeVoteAge. A slow link could not write otherwise.
-const lifetimeDivisor = 8
-
-// put is one Put. It signs once: a reader may have seen the first signature, so a second one would
-// apply the call twice.
+// put is one call of Put, or of Write with a condition.
 type put struct {
-	client   *Client
+	// owner is nil if draft was signed elsewhere.
 	owner    *identity.Key
 	draft    record.Record
-	key      keyspace.Key
 	options  WriteOptions
 	deadline time.Duration
 	onDone   func(*record.Record, error)
 
-	// queryCount is the number of queries that must end before draft is complete.
-	queryCount    int
-	timeSample    timeSample
-	ballot        ballotState
-	cancels       []env.Cancel
 	cancelTimeout env.Cancel
-	// releaseWindow ends the claim on the write window, which counts in the range of claimedKey.
-	releaseWindow func(succeeded bool)
-	claimedKey    keyspace.Key
+	// hasEnded is set once the call has its result, or is cancelled.
+	hasEnded bool
 }
 
-// Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved
-// record, which a concurrent write of another client may have replaced already. Puts of one key
-// through one client take effect in order; each starts when the previous one is stored or has failed.
+// putQueue runs the puts of one key, one write at a time.
+type putQueue struct {
+	client *Client
+	key    keyspace.Key
+	// waiting holds the puts that follow those of running, oldest first.
+	waiting []*put
+	running *keyWrite
+}
+
+// Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved record, which a
+// concurrent write may have replaced already. Puts of one key through one client take effect in the order of the calls.
+// Consecutive waiting ones without a condition become one write of the last, and the others get records that are never sent.
 func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOptions, onDone func(*record.Record, error)) env.Cancel {
 	draft.Sequence = 1
 	if draft.Kind == record.KindRevocation {
@@ -50,169 +46,99 @@ func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOpti
 	if err := draft.Prepare(owner.ID()); err != nil {
 		return c.env.After(0, func() { onDone(nil, err) })
 	}
-	p := &put{client: c, owner: owner, draft: draft, key: draft.Key(), options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone}
-	p.startQueueTimeout()
-	if c.puts[p.key] = append(c.puts[p.key], p); len(c.puts[p.key]) == 1 {
-		p.enqueue()
+	return c.enqueuePut(&put{owner: owner, draft: draft, options: options, onDone: onDone})
+}
+
+func (c *Client) enqueuePut(p *put) env.Cancel {
+	key := p.draft.Key()
+	if c.puts[key] == nil {
+		c.puts[key] = &putQueue{client: c, key: key}
 	}
-	return p.stop
-}
-
-func (p *put) startQueueTimeout() {
-	p.cancelTimeout = p.client.env.After(max(p.deadline-p.client.env.Now(), 0), func() {
-		p.finish(nil, fmt.Errorf("%w: key %.8s: timeout behind other writes", ErrUnavailable, p.key))
-	})
-}
-
-// needsTimeQuery reports whether the draft has an expiry to set or to check, and no time for it yet.
-func (p *put) needsTimeQuery() bool {
-	return p.timeSample.time.IsZero() && (p.options.Lifetime > 0 || p.client.needsExpiryCheck(&p.draft, p.options))
-}
-
-func (p *put) enqueue() {
-	// A blob has no read beside which to ask, and would hold most of the window for one more round trip.
-	if p.draft.Kind == record.KindBlob && p.needsTimeQuery() {
-		p.releaseWindow = func(bool) {}
-		p.queryTime(func(err error) {
-			if err != nil {
-				p.finish(nil, err)
-			} else {
-				p.enqueue()
-			}
-		})
-		return
-	}
-	// The expiry selects the range of a blob, in which its claim must count. After a wait, finishQuery moves both.
-	if p.draft.Kind == record.KindBlob {
-		p.applyLifetime()
-	}
-	p.claimWindow(p.completeDraft)
-}
-
-// claimWindow runs onStart when the write window has space for p.
-func (p *put) claimWindow(onStart func()) {
-	p.claimedKey = p.draft.Key()
-	p.releaseWindow = p.client.writes.Enqueue(&p.draft, p.claimedKey, estimateSize(&p.draft), p.deadline, func(err error) {
-		if err != nil {
-			p.finish(nil, err)
-			return
+	q := c.puts[key]
+	p.deadline, q.waiting = c.computeDeadline(p.options.Timeout), append(q.waiting, p)
+	p.cancelTimeout = c.env.After(p.deadline-c.env.Now(), func() {
+		err := newQueueTimeoutError(key)
+		if w := q.running; slices.Contains(w.puts, p) {
+			err = addOutcome(w.buildTimeoutError(), w.isSent && p == w.last)
 		}
-		// Each further step has its own timeout, with a more specific error.
-		p.cancelTimeout()
-		onStart()
+		q.withdraw(p)
+		p.onDone(nil, err)
 	})
+	q.startNext()
+	return func() { q.withdraw(p) }
 }
 
-// completeDraft obtains the sequence number and the expiry time concurrently.
-func (p *put) completeDraft() {
-	p.queryCount = 1
-	if !p.draft.IsFinal() {
-		p.queryCount++
-		p.proposeSequence()
-	}
-	if p.needsTimeQuery() {
-		p.startTimeQuery()
-	}
-	p.finishQuery(nil)
-}
-
-func (p *put) startTimeQuery() {
-	p.queryCount++
-	p.queryTime(p.finishQuery)
-}
-
-func (p *put) queryTime(onDone func(error)) {
-	awaitSample := p.client.expiryTimeQueries.awaitSample
-	if p.draft.Kind == record.KindBlob && p.options.Lifetime > 0 {
-		// The key depends on the expiry, so its range is not known yet.
-		awaitSample = p.client.expiryTimeQueries.awaitSampleOfAnyGroup
-	}
-	p.cancels = append(p.cancels, awaitSample(p.key, p.deadline, func(sample timeSample, err error) {
-		// The end of a lifetime is no invalid input, and reviewLifetime reports it.
-		if p.timeSample = sample; err == nil && !p.options.RequiresLive {
-			err = p.client.checkExpiry(&p.draft, sample.time)
-		}
-		onDone(err)
-	}))
-}
-
-func (p *put) finishQuery(err error) {
-	if p.queryCount--; err != nil {
-		p.finish(nil, err)
-		return
-	} else if p.queryCount > 0 {
-		return
-	}
-	if lifetime := p.options.Lifetime; lifetime > 0 && p.client.readClocks().since(p.timeSample.startedAt) > computeMaxVoteAge(lifetime) {
-		p.startTimeQuery()
-		return
-	}
-	p.applyLifetime()
-	p.moveWindowClaim(p.draft.Key())
-	p.signAndWrite()
-}
-
-// applyLifetime makes the lifetime of the draft count from the present time.
-func (p *put) applyLifetime() {
-	if p.options.Lifetime > 0 {
-		// Only monotonic time is added, because the wall clock may have stepped forward.
-		now := p.timeSample.time.Add(p.client.env.Now() - p.timeSample.endedAt.monotonic)
-		p.draft.ExpiresAt = uint64(max(now.Add(p.options.Lifetime).Round(time.Second).Unix(), 1))
-	}
-}
-
-func (p *put) signAndWrite() {
-	signed, err := record.Sign(p.draft, p.client.network.ID, p.owner)
-	if err == nil && p.options.CheckCancelled != nil {
-		err = p.options.CheckCancelled()
-	}
-	if err != nil {
-		p.finish(nil, err)
-		return
-	}
-	job := &writeJob{client: p.client, options: p.options, deadline: p.deadline, isPut: true, timeSample: p.timeSample, onDone: func(err error) {
-		p.leaveQueues(err == nil)
-		p.finish(signed, err)
-	}}
-	job.options.IsReserved = true
-	if p.options.Condition != nil && !signed.IsFinal() {
-		job.confirm = p.confirmBallot
-	}
-	p.cancels = append(p.cancels, job.stop)
-	// A lifetime has changed the key of a blob.
-	job.startBatch([]entry{{record: signed, key: signed.Key()}})
-}
-
-// leaveQueues frees the window, and starts the next Put of the key. It is idempotent.
-func (p *put) leaveQueues(succeeded bool) {
-	puts := p.client.puts
-	index := slices.Index(puts[p.key], p)
-	if index < 0 {
-		return
-	}
-	if index == 0 {
-		p.releaseWindow(succeeded)
-	}
-	queue := slices.Delete(puts[p.key], index, index+1)
-	if puts[p.key] = queue; len(queue) == 0 {
-		delete(puts, p.key)
-	} else if index == 0 {
-		queue[0].enqueue()
-	}
-}
-
-func (p *put) stop() {
+func (p *put) end() {
+	p.hasEnded = true
 	p.cancelTimeout()
-	for _, cancel := range p.cancels {
-		cancel()
-	}
-	p.leaveQueues(false)
 }
 
-func (p *put) finish(signed *record.Record, err error) {
-	p.stop()
-	if err != nil {
-		signed = nil
+// mayCoalesce reports whether the result of p depends on no other write, so that only the last of such puts matters.
+func (p *put) mayCoalesce() bool { return p.options.Condition == nil && !p.draft.IsFinal() }
+
+// startNext starts a write unless one is running. Its puts have all begun before its prepare, which therefore orders them.
+func (q *putQueue) startNext() {
+	if q.running != nil {
+		return
 	}
-	p.onDone(signed, err)
+	if len(q.waiting) == 0 {
+		delete(q.client.puts, q.key)
+		return
+	}
+	count := 1
+	for count < min(len(q.waiting), maxCoalescedPuts) && q.waiting[count-1].mayCoalesce() && q.waiting[count].mayCoalesce() {
+		count++
+	}
+	q.running, q.waiting = newKeyWrite(q, slices.Clone(q.waiting[:count])), q.waiting[count:]
+	q.running.start()
+}
+
+// withdraw removes p without a result. The write of other puts goes on if the record of p is sent, and else starts again.
+func (q *putQueue) withdraw(p *put) {
+	if p.hasEnded {
+		return
+	}
+	p.end()
+	w, isWithdrawn := q.running, func(other *put) bool { return other == p }
+	if q.waiting = slices.DeleteFunc(q.waiting, isWithdrawn); w == nil || !slices.Contains(w.puts, p) {
+		return
+	}
+	if w.puts = slices.DeleteFunc(w.puts, isWithdrawn); len(w.puts) == 0 || p == w.last && !w.isSent {
+		q.waiting = append(w.puts, q.waiting...)
+		q.endWrite(false)
+	}
+}
+
+func (q *putQueue) endWrite(succeeded bool) {
+	q.running.stop(succeeded)
+	q.running = nil
+	q.startNext()
+}
+
+// failLast ends the running write, which has sent nothing, with an error that does not concern the puts before its last.
+func (q *putQueue) failLast(err error) {
+	last := q.running.last
+	q.withdraw(last)
+	last.onDone(nil, err)
+}
+
+// finishWrite passes the result of the running write to its puts. After a failure the earlier puts do not start again,
+// because they would then replace the later one.
+func (q *putQueue) finishWrite(err error) {
+	w := q.running
+	q.endWrite(err == nil)
+	for index, p := range w.puts {
+		// A callback may have cancelled a later put.
+		if p.hasEnded {
+			continue
+		}
+		switch p.end(); {
+		case err != nil:
+			p.onDone(nil, addOutcome(err, w.isSent && p == w.last))
+		case p == w.last:
+			p.onDone(w.signed, nil)
+		default:
+			p.onDone(w.signReplaced(p, len(w.puts)-index))
+		}
+	}
 }

@@ -3,12 +3,12 @@ package lookup_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
@@ -23,15 +23,17 @@ type putOutcome struct {
 	attempts []*record.Record
 	doneAt   time.Duration
 	isDone   bool
+	saved    *record.Record
 	err      error
+	cancel   env.Cancel
 }
 
 func startPut(c *static.Cluster, p *static.Peer, owner *identity.Key, draft record.Record, options lookup.WriteOptions) *putOutcome {
 	outcome, startedAt := new(putOutcome), c.Now()
 	options.OnAttempt = func(r *record.Record) { outcome.attempts = append(outcome.attempts, r) }
-	p.Client.Put(owner, draft, options, func(_ *record.Record, err error) {
+	outcome.cancel = p.Client.Put(owner, draft, options, func(saved *record.Record, err error) {
 		require.False(c.T, outcome.isDone, "second callback")
-		outcome.doneAt, outcome.isDone, outcome.err = c.Now()-startedAt, true, err
+		outcome.doneAt, outcome.isDone, outcome.saved, outcome.err = c.Now()-startedAt, true, saved, err
 	})
 	return outcome
 }
@@ -48,12 +50,12 @@ func runPut(c *static.Cluster, p *static.Peer, draft record.Record, options look
 	return outcome
 }
 
-// dropWrites lets ballots pass, so that a put gets as far as sending its record.
+// dropWrites lets promises pass, so that a put gets as far as sending its record.
 func dropWrites(members []*static.Peer, isDropping bool) {
 	for _, p := range members {
 		p.Intercept = func(request *rpc.Request) bool {
 			write, isWrite := request.Message.(*message.Write)
-			return isWrite && isDropping && !strings.HasPrefix(write.Records[0].Name, record.BallotPrefix)
+			return isWrite && isDropping && write.Records[0].Role == record.RoleRecord
 		}
 	}
 }

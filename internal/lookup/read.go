@@ -29,9 +29,6 @@ type GetOptions struct {
 
 	// ignored, unless it is zero, makes the read discard that version and newer ones. It is then not shared.
 	ignored record.Version
-	// isForWrite asks the members first even if the key is hot, because the puts of a key run one at a
-	// time. The read is then not shared.
-	isForWrite bool
 }
 
 // GetResult is the outcome of a read.
@@ -50,9 +47,6 @@ type observation struct {
 	GetResult
 	// isConfirmed is quorum.Tally.IsConfirmed for the version of Record.
 	isConfirmed bool
-	// confirmedSequence is quorum.Tally.FindConfirmedSequence for that version.
-	confirmedSequence uint64
-	era               uint16
 }
 
 type readState uint8
@@ -68,12 +62,11 @@ const (
 
 // read is the operation of Get.
 type read struct {
-	client     *Client
-	call       *collection.Call
-	hot        *aggregation.Read
-	state      readState
-	waiters    []*waiter
-	isForWrite bool
+	client  *Client
+	call    *collection.Call
+	hot     *aggregation.Read
+	state   readState
+	waiters []*waiter
 	// startedAt is when the read left readWaiting.
 	startedAt time.Duration
 
@@ -103,9 +96,9 @@ func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(ob
 		err := fmt.Errorf("%w: key %.8s: %d reads are already in progress", ErrUnavailable, key, maxReads)
 		return c.env.After(0, func() { onDone(observation{GetResult: GetResult{Err: err}}) })
 	}
-	if options.Trace != nil || options.ignored.Sequence != 0 || options.isForWrite {
+	if options.Trace != nil || options.ignored.Sequence != 0 {
 		r := c.newRead(key, timeout, tracing.New(c.env, options.Trace))
-		r.held.Ignored, r.isForWrite = options.ignored, options.isForWrite
+		r.held.Ignored = options.ignored
 		r.startAfter(0)
 		return r.addWaiter(timeout, onDone)
 	}
@@ -129,14 +122,11 @@ func (r *read) startAfter(delay time.Duration) {
 		if r.state != readWaiting {
 			return
 		}
-		// Until a route is known, a write cannot tell whether a restore has undone the era of the cached record.
-		if cached := c.cache.getRecord(call.Key); !r.isForWrite || getVersion(cached).Era() == 0 {
-			r.held.Add(cached)
-		}
+		r.held.Add(c.cache.getRecord(call.Key))
 		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.Key, call.Deadline, call.Trace)
 		call.OnHint = r.hot.AddHint
 		call.AddCleanup(r.hot.Stop)
-		if r.isForWrite || !c.aggregation.IsHot(call.Key) {
+		if !c.aggregation.IsHot(call.Key) {
 			r.askMembers()
 			return
 		}
@@ -157,7 +147,7 @@ func (r *read) AcceptRoute(target *routing.Route) {
 }
 
 func (r *read) BuildQuery(header message.QueryHeader, needsValue bool) message.Query {
-	return &message.Read{QueryHeader: header, Key: r.call.Key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.isForWrite || r.hot.IsFallback()}
+	return &message.Read{QueryHeader: header, Key: r.call.Key, NeedsValue: needsValue, Known: r.held.Complete.Version, IsFallback: r.hot.IsFallback()}
 }
 
 func (r *read) AddRecord(from identity.ID, attachment *record.Record) {
@@ -192,14 +182,8 @@ func (r *read) Evaluate() bool {
 func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 	key, cache, config := r.call.Key, r.client.cache, votes.Config()
 	// A concurrent operation of this client may have raised the minimum version.
-	if cached := cache.getRecord(key); !r.isForWrite || getVersion(cached).Era() <= config.Era {
-		r.held.Add(cached)
-	}
+	r.held.Add(cache.getRecord(key))
 	minVersion := cache.getMinVersion(key)
-	if r.isForWrite {
-		// The result is not returned, and the write outranks the minimum version even if the group has lost that.
-		minVersion = record.Version{}
-	}
 	for _, held := range r.held.List() {
 		outcome := votes.DecideRead(quorum.Read{Key: key, Held: held, MinVersion: minVersion, KnownExpiry: r.findKnownExpiry(held)})
 		if outcome == quorum.ReadNeedsExpiry && !r.isCheckingExpiry() {
@@ -219,7 +203,7 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 		if outcome == quorum.ReadReopened {
 			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, key, config.Prefix)}
 		}
-		r.notifyWaiters(observation{result, votes.IsConfirmed(held.Version), votes.FindConfirmedSequence(held.Version), config.Era})
+		r.notifyWaiters(observation{result, votes.IsConfirmed(held.Version)})
 		return true
 	}
 	return false

@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-// queryTimeOnASlowUplink makes one time query, whose requests need over maxTimeVoteAge to leave the client.
-func queryTimeOnASlowUplink(t *testing.T, lifetime time.Duration) error {
+// startSlowUplink returns a client whose queries need over maxTimeVoteAge to leave it.
+func startSlowUplink(t *testing.T) (*static.Cluster, *static.Peer) {
 	c := static.New(t)
 	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(64)))
 	require.NoError(t, c.Get(writer, keyspace.Key{1}).Err)
@@ -23,21 +22,25 @@ func queryTimeOnASlowUplink(t *testing.T, lifetime time.Duration) error {
 		writer.Client.GetNetworkTime(keyspace.Key{byte(index)}, 5*time.Second, func(time.Time, error) {})
 	}
 	c.RunFor(5 * time.Second)
-	return static.Await(c, func(onDone func(error)) {
-		writer.Client.GetTimeForLifetime(keyspace.Key{1}, lifetime, time.Minute, func(now time.Time, err error) {
-			if err == nil {
-				require.WithinRange(t, now, c.WallTime().Add(-lookup.ComputeMaxVoteAge(lifetime)), c.WallTime().Add(time.Second))
-			}
-			onDone(err)
+	return c, writer
+}
+
+func TestSaturatedUplinkGetsATimeFromDuringItsQuery(t *testing.T) {
+	c, writer := startSlowUplink(t)
+	startedAt := c.WallTime()
+	now := static.Await(c, func(onDone func(time.Time)) {
+		writer.Client.GetNetworkTime(keyspace.Key{1}, time.Minute, func(now time.Time, err error) {
+			require.NoError(t, err)
+			onDone(now)
 		})
 	})
+	require.Greater(t, c.WallTime().Sub(startedAt), 2*time.Second)
+	require.WithinRange(t, now, startedAt.Add(-time.Second), c.WallTime().Add(time.Second))
 }
 
-func TestLongLifetimeAcceptsASlowTimeQuery(t *testing.T) {
-	require.NoError(t, queryTimeOnASlowUplink(t, time.Hour))
-}
-
-func TestKnownBugShortLifetimeGetsNoTimeOnASaturatedUplink(t *testing.T) {
-	err := queryTimeOnASlowUplink(t, valueLifetime)
-	knownbug.ExpectFailure(t, "unavailable: key .*timeout", func(t require.TestingT) { require.NoError(t, err) })
+func TestSaturatedUplinkSavesAShortLifetime(t *testing.T) {
+	c, writer := startSlowUplink(t)
+	outcome := runPut(c, writer, record.Record{Name: "presence"}, lifetimeOptions)
+	require.NoError(t, outcome.err)
+	require.Greater(t, outcome.doneAt, 4*time.Second)
 }

@@ -15,14 +15,10 @@ const (
 	timeQueryStall        = 500 * time.Millisecond
 )
 
-// timeQuery passes the time of the group of key to onDone.
-type timeQuery func(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel
-
 // timeQueryPool lets any number of operations share a few time queries. Each gets the first result of
 // a query that began after it, from whichever group. After timeQueryStall, it starts one in its own group.
 type timeQueryPool struct {
 	client *Client
-	query  timeQuery
 
 	// waiters is sorted by serial.
 	waiters      []*timeWaiter
@@ -141,7 +137,7 @@ func (p *timeQueryPool) isAskingGroupOf(w *timeWaiter) bool {
 func (p *timeQueryPool) startQuery(initiator *timeWaiter) {
 	q := &sharedTimeQuery{initiator: initiator, lastSerial: p.lastSerial, startedAt: p.client.env.Now()}
 	p.running = append(p.running, q)
-	q.cancel = p.query(initiator.key, initiator.deadline, func(sample timeSample, err error) {
+	q.cancel = p.client.sampleNetworkTime(initiator.key, initiator.deadline, func(sample timeSample, err error) {
 		p.running = slices.DeleteFunc(p.running, func(other *sharedTimeQuery) bool { return other == q })
 		initiator.finish(sample, err)
 		// A callback may add and remove waiters.

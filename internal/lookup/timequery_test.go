@@ -77,16 +77,6 @@ func TestPutNeedsNoAgreementOfTheMembersClocks(t *testing.T) {
 	c.RequireRecord(writer, c.Put(writer, record.Record{Name: "pointer"}))
 }
 
-func TestDisputedTimeStillLimitsTheSequenceOfAFastClock(t *testing.T) {
-	c := static.New(t)
-	members := c.AddMembers(4)
-	writer := c.AddReader(c.StartGroup("*", 1, members))
-	writer.SetClockOffset(time.Hour)
-	members[0].SetClockOffset(time.Hour)
-	members[3].Kill()
-	require.Less(t, c.Put(writer, record.Record{Name: "pointer"}).Sequence, lookup.ConvertToSequence(c.WallTime().Add(lookup.MaxClockError+2*time.Second)))
-}
-
 func TestDistantMemberSettlesADisputedTime(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(4)

@@ -30,7 +30,8 @@ func TestWriteReachesAllMembersFromFewCopies(t *testing.T) {
 func TestColludersCannotFailWrite(t *testing.T) {
 	slowtest.Skip(t)
 	for _, vote := range []message.Vote{
-		{Status: message.VotePaused}, {Status: message.VoteSuperseded}, {Status: message.VoteFull}, {Status: message.VoteInvalid},
+		{Status: message.VotePaused}, {Status: message.VoteFull}, {Status: message.VoteInvalid},
+		{Status: message.VoteSaved, Standing: message.StandingContested},
 		{Status: message.VoteNeedsWork, WorkBits: 255},
 	} {
 		static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {

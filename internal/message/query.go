@@ -79,10 +79,10 @@ func (h *QueryHeader) Header() QueryHeader { return *h }
 // IsForwarded reports whether the query comes from a forwarder.
 func (h *QueryHeader) IsForwarded() bool { return h.Client != identity.ID{} }
 
-// code codes h and three flags of the enclosing query.
-func (h *QueryHeader) code(c *wire.Codec, first, second, third *bool) {
+// code codes h and the flags of the enclosing query.
+func (h *QueryHeader) code(c *wire.Codec, flags ...*bool) {
 	forwards, forwarded := h.Forward != 0, h.IsForwarded()
-	c.Flags(first, &forwards, &forwarded, second, third)
+	c.Flags(append([]*bool{&forwards, &forwarded}, flags...)...)
 	c.Require(!forwards || !forwarded, "query is forwarded twice")
 	h.Ref.Code(c)
 	if forwards {
@@ -114,22 +114,28 @@ type Read struct {
 	Deadline uint64
 	// IsFallback says that aggregators have failed the sender, so only congestion may shed the read.
 	IsFallback bool
+	// IncludesPromises asks for the highest of the record, the promise and the fence of the name at Key.
+	IncludesPromises bool
 }
 
 // CopyWithHeader implements Query.
 func (m *Read) CopyWithHeader(header QueryHeader) Query {
-	return &Read{QueryHeader: header, Key: m.Key, Deadline: m.Deadline}
+	return &Read{QueryHeader: header, Key: m.Key, Deadline: m.Deadline, IncludesPromises: m.IncludesPromises}
 }
 
 // Digest implements Query.
 func (m *Read) Digest() ring.Hash {
-	return sha256.Sum256(binary.AppendUvarint(append([]byte(readDomain), m.Key[:]...), m.Deadline))
+	buffer := binary.AppendUvarint(append([]byte(readDomain), m.Key[:]...), m.Deadline)
+	if m.IncludesPromises {
+		buffer = append(buffer, 1)
+	}
+	return sha256.Sum256(buffer)
 }
 
 // Code implements wire.Value.
 func (m *Read) Code(c *wire.Codec) {
 	hasDeadline := m.Deadline != 0
-	m.code(c, &m.NeedsValue, &hasDeadline, &m.IsFallback)
+	m.code(c, &m.NeedsValue, &hasDeadline, &m.IsFallback, &m.IncludesPromises)
 	m.Key.Code(c)
 	if m.NeedsValue {
 		m.Known.Code(c)
@@ -139,48 +145,88 @@ func (m *Read) Code(c *wire.Codec) {
 	}
 }
 
-// Write asks members to store records of one range.
+// Write asks members to store records or promises of one range, and how these stand among the other writes of their
+// names. A Write of promises is called a prepare.
 type Write struct {
 	QueryHeader
 	Records []*record.Record
+	WriteTerms
 	// Work is the solution that CountWorkBits rates. It is zero until members demand work.
 	Work uint64
-	// RequiresLive asks for VotePaused if a new record has expired by the member's clock. It is advisory:
-	// Digest does not cover it, and older builds ignore it.
-	RequiresLive bool
+}
+
+// WriteTerms select what a member reports about a Write.
+type WriteTerms struct {
+	// AllowsNewer says that only a higher fence contests a record or a promise, and a revocation a promise.
+	AllowsNewer bool
+	// NeedsTime makes each member that acknowledges give its time as the Deadline of its vote.
+	NeedsTime bool
+	// Yields makes a member store no fence above a write that the sender has not seen: one that is newer than Seen.
+	Yields bool
+	Seen   record.Version
+	// Base is the record that the sender of a fence holds. A member that accepts the fence attaches a newer one.
+	Base record.Version
+}
+
+// Code implements wire.Value.
+func (t *WriteTerms) Code(c *wire.Codec) {
+	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields)
+	t.Seen.Code(c)
+	t.Base.Code(c)
 }
 
 // CopyWithHeader implements Query.
 func (m *Write) CopyWithHeader(header QueryHeader) Query {
-	return &Write{QueryHeader: header, Records: m.Records, Work: m.Work, RequiresLive: m.RequiresLive}
+	return &Write{QueryHeader: header, Records: m.Records, WriteTerms: m.WriteTerms, Work: m.Work}
 }
 
-// Digest implements Query. It covers everything that decides whether a record is valid, so a
+// Digest implements Query. It covers the terms, and everything that decides whether a record is valid, so a
 // forwarder cannot obtain a vote on an altered copy.
 func (m *Write) Digest() ring.Hash {
-	buffer := []byte(writeDomain)
+	buffer := wire.Append([]byte(writeDomain), &m.WriteTerms)
 	for _, r := range m.Records {
-		hash := r.Hash()
-		buffer = wire.Append(append(append(buffer, hash[:]...), r.Signature[:]...), wire.Func(func(c *wire.Codec) { c.Flags(&r.Pruned) }))
+		// The hash stands for the value.
+		hash, header := r.Hash(), *r
+		header.Value = nil
+		buffer = wire.Append(append(buffer, hash[:]...), &header)
 	}
 	return sha256.Sum256(buffer)
 }
 
-// FindSuperseded returns the index of the record that members refuse if they hold stored, or -1.
-func (m *Write) FindSuperseded(stored *record.Record) int {
-	key, version := stored.Key(), stored.Version()
-	return slices.IndexFunc(m.Records, func(r *record.Record) bool {
-		return r.Sequence <= stored.Sequence && r.Key() == key && r.Version() != version
+// FindContested returns the index of the record or promise that rival contests, or -1. rival is what a member
+// attaches to StandingContested, and need not be verified yet.
+func (m *Write) FindContested(rival *record.Record) int {
+	key, version := rival.NameKey(), rival.Version()
+	return slices.IndexFunc(m.Records, func(own *record.Record) bool {
+		switch {
+		case own.IsFinal() || own.Owner != rival.Owner || own.NameKey() != key:
+			return false
+		case own.Role == record.RoleFence:
+			isHigher := rival.Role != record.RolePromise && rival.Sequence >= own.Sequence
+			return (isHigher || m.Yields && version.Compare(m.Seen) > 0) && rival.Signature != own.Signature
+		case m.AllowsNewer:
+			return rival.Role == record.RoleFence && version.Compare(own.Version()) > 0 ||
+				own.Role == record.RolePromise && version.IsRevocation()
+		}
+		return rival.Sequence >= own.Sequence && version != own.Version()
 	})
+}
+
+// IsNewerBase reports whether m is a fence, and r, which need not be verified yet, a record between Base and that fence.
+func (m *Write) IsNewerBase(r *record.Record) bool {
+	own := m.Records[0]
+	return own.Role == record.RoleFence && r.Role == record.RoleRecord && r.Key() == own.NameKey() &&
+		r.Sequence < own.Sequence && r.Version().Compare(m.Base) > 0
 }
 
 // Code implements wire.Value.
 func (m *Write) Code(c *wire.Codec) {
 	hasWork := m.Work != 0
-	m.code(c, &hasWork, &m.RequiresLive, new(bool))
+	m.code(c, &hasWork)
 	if hasWork {
 		wire.Uint(c, &m.Work)
 	}
+	m.WriteTerms.Code(c)
 	wire.SliceFunc(c, &m.Records, MaxBatchRecords, wire.Ref[record.Record])
 	c.Require(len(m.Records) > 0 && CountValueBytes(m.Records) <= MaxBatchSize, "write is empty or too large")
 }

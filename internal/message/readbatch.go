@@ -26,7 +26,7 @@ func (m *ReadBatch) Code(c *wire.Codec) {
 		}
 		read := *element
 		hasRef, hasKey, hasClient := read.Ref != previous.Ref, read.Key != previous.Key, read.Client != previous.Client
-		c.Flags(&hasRef, &hasKey, &hasClient)
+		c.Flags(&hasRef, &hasKey, &hasClient, &read.IncludesPromises)
 		if hasRef {
 			read.Ref.Code(c)
 		}

@@ -15,7 +15,6 @@ func init() {
 	register[RecordBatchRequest](35, "record_batch_request", PriorityReconcile)
 	register[RecordBatch](36, "record_batch", PriorityReconcile)
 	register[BulkRecordBatch](37, "bulk_record_batch", PriorityBulk)
-	register[RivalNotice](38, "rival_notice", PriorityReconcile)
 }
 
 const (
@@ -31,8 +30,6 @@ const (
 	MaxSymbolCount = 1408
 	// MaxKeyCount limits the keys of a RecordBatchRequest.
 	MaxKeyCount = 16
-	// MaxRivalCount limits the headers of a RivalNotice.
-	MaxRivalCount = 4
 )
 
 // Scope names the state that a peer asks a source for. The group layer interprets it.
@@ -179,14 +176,3 @@ func (m *RecordBatch) Code(c *wire.Codec) {
 
 // BulkRecordBatch is a RecordBatch with bulk priority.
 type BulkRecordBatch struct{ RecordBatch }
-
-// RivalNotice has the signed headers of records that lost to another one with the same sequence. It has no reply.
-type RivalNotice struct {
-	// Headers have the form of pruned records, even without an expiry.
-	Headers []*record.Record
-}
-
-// Code implements wire.Value.
-func (m *RivalNotice) Code(c *wire.Codec) {
-	wire.SliceFunc(c, &m.Headers, MaxRivalCount, wire.Ref[record.Record])
-}

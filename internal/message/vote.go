@@ -21,24 +21,32 @@ const (
 	VoteAbstain VoteStatus = iota
 	// VoteVersion answers a Read with the stored version.
 	VoteVersion
-	// VoteSaved says that all records of a Write are on disk.
+	// VoteSaved acknowledges a Write: its records, or newer versions, are on disk. Standing has the details.
 	VoteSaved
 	// VotePaused says that the member accepts no writes now.
 	VotePaused
-	// VoteSuperseded says that the member has a higher sequence on disk, and attaches that record.
-	VoteSuperseded
-	// VoteConflict says that the member holds another record with the same sequence, which it attaches.
-	VoteConflict
 	// VoteNeedsWork demands a proof of work of WorkBits.
 	VoteNeedsWork
 	// VoteFull says that the range is at its hard cap.
 	VoteFull
 	// VoteInvalid says that a record is malformed, pruned or of another era.
 	VoteInvalid
-	// VoteJointSaved and VoteJointSuperseded replace VoteSaved and VoteSuperseded at a frozen member that
-	// is in the successor too. The checkpoint may lack such a write, so they count only with each other.
+	// VoteJointSaved replaces VoteSaved at a frozen member that is in the successor too. The checkpoint may lack such a
+	// write, so these votes count only with each other.
 	VoteJointSaved
-	VoteJointSuperseded
+)
+
+// Standing compares a Write with the other writes of its names that a member knows.
+type Standing uint8
+
+// The standings. A vote has the last one that applies to any record of the Write.
+const (
+	// StandingLatest says that the member holds the record itself, and knows of no higher write.
+	StandingLatest Standing = iota
+	// StandingAccepted says that nothing contests the record or promise.
+	StandingAccepted
+	// StandingContested says that the member holds a rival, which it attaches. See Write.FindContested.
+	StandingContested
 )
 
 // Vote is one member's answer to a Query.
@@ -46,10 +54,14 @@ type Vote struct {
 	Status VoteStatus
 	// Ref is the configuration in which the vote counts. It may differ from the requested one.
 	Ref ring.Ref
-	// Version and Expired are set with VoteVersion. Expired follows the member's clock.
+	// Standing is set in an acknowledgement.
+	Standing Standing
+	// Version answers a Read. In an acknowledgement it is that of the rival, or of the record below an accepted fence.
 	Version record.Version
+	// Expired is set with VoteVersion, and follows the member's clock.
 	Expired bool
-	// Deadline repeats that of the Read, and IsPastDeadline says that the member's clock has reached it.
+	// Deadline repeats that of the Read, and IsPastDeadline says that the member's clock has reached it. With DeadlineNow
+	// or WriteTerms.NeedsTime, it is the member's time.
 	Deadline       uint64
 	IsPastDeadline bool
 	// WorkBits is set with VoteNeedsWork.
@@ -60,14 +72,21 @@ type Vote struct {
 	IsPartial bool
 }
 
+// IsAcknowledgement reports whether v has the status VoteSaved or VoteJointSaved.
+func (v *Vote) IsAcknowledgement() bool { return v.Status == VoteSaved || v.Status == VoteJointSaved }
+
 // Code implements wire.Value.
 func (v *Vote) Code(c *wire.Codec) {
 	v.codeStatus(c)
-	c.Require(v.Status <= VoteJointSuperseded, "unknown vote status")
+	c.Require(v.Status <= VoteJointSaved, "unknown vote status")
 	if v.Status != VoteAbstain {
 		v.Ref.Code(c)
 	}
-	if v.Status == VoteVersion {
+	if v.IsAcknowledgement() {
+		wire.Uint(c, &v.Standing)
+		c.Require(v.Standing <= StandingContested, "unknown standing")
+	}
+	if v.Status == VoteVersion || v.IsAcknowledgement() {
 		v.Version.Code(c)
 		hasDeadline := v.Deadline != 0
 		c.Flags(&v.Expired, &hasDeadline, &v.IsPastDeadline)
@@ -78,7 +97,7 @@ func (v *Vote) Code(c *wire.Codec) {
 	if v.Status == VoteNeedsWork {
 		wire.Uint(c, &v.WorkBits)
 	}
-	if v.Status == VoteJointSaved || v.Status == VoteJointSuperseded {
+	if v.Status == VoteJointSaved {
 		wire.Uint(c, &v.Continuing)
 	}
 }
@@ -172,7 +191,7 @@ func (s *VoteSet) Code(c *wire.Codec) {
 // VoteBatch carries votes that a forwarder collected. An empty batch is a refusal to forward.
 type VoteBatch struct {
 	Sets []VoteSet
-	// Record is a conflicting record that a voter attached, or nil.
+	// Record is the highest record or promise that a voter has attached to its acknowledgement, or nil.
 	Record *record.Record
 	// IsFinal says that the forwarder has the VoteCount of the query, or expects no more votes.
 	IsFinal bool

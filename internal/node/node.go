@@ -171,7 +171,6 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 		return err
 	}
 	voter := replica.New(e, messenger, mux, network.ID, n.store, n.Groups)
-	voter.UseNetworkTime(pruner)
 	voter.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
@@ -264,6 +263,7 @@ func (n *Node) Status() Status {
 		status.Registered, status.Memberships, status.Counters = n.enrollment.IsRegistered(), n.Groups.Statuses(), n.Groups.Counters()
 		status.RegistrationErr, status.HasUnreplacedIdentity = n.enrollment.GetError(), n.Groups.HasUnreplacedIdentity()
 		status.RecordCount, status.ByteCount = n.store.Usage(keyspace.Prefix{})
+		status.RecordCount -= n.store.CountPromises()
 	}
 	return status
 }

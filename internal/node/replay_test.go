@@ -209,8 +209,6 @@ func (r *recorder) exerciseMembership() {
 	returning := r.ListMembers(r.WaitUntilHealthy(3 * time.Minute)[0])[0]
 	// Only a group with few reachable members sends this.
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.RouteOffer{Ref: stalled.Ref})
-	// Only a member that has seen two records with one sequence sends this.
-	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.RivalNotice{})
 	// Only a member with a slow disk sends this.
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})
 	// Only a restored supervisor sends this, and only to the last range.

@@ -45,6 +45,9 @@ type Work struct {
 	Class Class
 	// Bytes is about the upload that the request causes, including the calls on its behalf.
 	Bytes int
+	// AnnouncedBytes is the upload of a request that this one prepares. The fair queue delays small work less, so
+	// prepares would otherwise be admitted faster than what follows them.
+	AnnouncedBytes int
 	// IgnoresUplink marks work that is never refused for lack of upload, because a refusal would cost as much.
 	IgnoresUplink bool
 	// Level, up to MaxLevel, orders the work of one class: the highest level is refused first. An

@@ -43,9 +43,7 @@ type Pruner struct {
 	// failedAt is when the latest measurement failed, or zero if it succeeded.
 	failedAt    time.Duration
 	isMeasuring bool
-	// waiters run when the present measurement ends.
-	waiters []func()
-	claims  *lru.Cache[ring.Ref, sourceClaims]
+	claims      *lru.Cache[ring.Ref, sourceClaims]
 }
 
 // New starts a Pruner.
@@ -73,24 +71,6 @@ func (p *Pruner) HasPassed(unixSeconds uint64) bool {
 	return int64(unixSeconds) <= p.networkTime.Add(p.options.Env.Now()-p.measuredAt).Unix()
 }
 
-// MayHavePassed is HasPassed, and also true while the network time is unknown.
-func (p *Pruner) MayHavePassed(unixSeconds uint64) bool {
-	return !p.hasMeasurement() || p.HasPassed(unixSeconds)
-}
-
-// AwaitMeasurement calls onDone at once if the network time is known, or an attempt has just failed. Otherwise it
-// first asks the group of key.
-func (p *Pruner) AwaitMeasurement(key keyspace.Key, onDone func()) {
-	if p.hasMeasurement() || env.IsRecent(p.failedAt, p.options.Env.Now(), failureMemory) {
-		onDone()
-		return
-	}
-	p.waiters = append(p.waiters, onDone)
-	p.measureIfDue(key)
-}
-
-func (p *Pruner) hasMeasurement() bool { return !p.networkTime.IsZero() && !p.hasClockStepped() }
-
 // computeClockStep returns how far the wall clock has moved beyond the monotonic one since the latest measurement.
 func (p *Pruner) computeClockStep() time.Duration {
 	return p.options.Env.WallTime().Sub(p.localTime.Add(p.options.Env.Now() - p.measuredAt))
@@ -109,11 +89,6 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 	p.options.GetNetworkTime(key, measurementTimeout, func(now time.Time, err error) {
 		if p.isMeasuring, p.failedAt = false, e.Now(); err == nil {
 			p.networkTime, p.localTime, p.measuredAt, p.failedAt = now, e.WallTime(), e.Now(), 0
-		}
-		waiters := p.waiters
-		p.waiters = nil
-		for _, onDone := range waiters {
-			onDone()
 		}
 	})
 }

@@ -22,5 +22,5 @@ func (t *Tally) SelectCountable(voters ring.Slots) ring.Slots {
 	return LimitPartial(t.config, voters, t.ListPartial())
 }
 
-// isDecisive reports whether voters are a quorum with more than f complete votes.
-func (t *Tally) isDecisive(voters ring.Slots) bool { return t.IsQuorum(t.SelectCountable(voters)) }
+// IsDecisive reports whether voters are a quorum with more than f complete votes.
+func (t *Tally) IsDecisive(voters ring.Slots) bool { return t.IsQuorum(t.SelectCountable(voters)) }

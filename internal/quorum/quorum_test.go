@@ -115,38 +115,39 @@ func TestReadRule(t *testing.T) {
 
 func TestWriteRule(t *testing.T) {
 	saved, paused := makeVote(message.VoteSaved), makeVote(message.VotePaused)
-	full, invalid := makeVote(message.VoteFull), makeVote(message.VoteInvalid)
-	joint := message.Vote{Status: message.VoteJointSaved, Ref: testRef, Continuing: 1<<56 - 1}
-	otherJoint, jointSuperseded := joint, joint
-	otherJoint.Continuing, jointSuperseded.Status = 1<<60-1, message.VoteJointSuperseded
+	invalid, joint := makeVote(message.VoteInvalid), message.Vote{Status: message.VoteJointSaved, Ref: testRef, Continuing: 1<<56 - 1}
+	otherJoint, accepted, contested, aboveBase := joint, saved, saved, saved
+	otherJoint.Continuing, accepted.Standing, contested.Standing = 1<<60-1, message.StandingAccepted, message.StandingContested
+	aboveBase.Standing, aboveBase.Version = message.StandingAccepted, record.Version{Sequence: 1}
+	jointContested := joint
+	jointContested.Standing = message.StandingContested
 	for _, test := range []struct {
-		name     string
-		script   []step
-		expected WriteOutcome
+		name    string
+		script  []step
+		isSaved bool
 	}{
-		{"43 joint acknowledgements save", []step{{0, 13, otherJoint}, {13, 43, joint}}, WriteSaved},
-		{"joint acknowledgements replace ordinary ones", []step{{0, 42, saved}, {0, 43, joint}, {0, 43, saved}}, WriteSaved},
-		{"joint and ordinary ones do not add up", []step{{0, 42, saved}, {42, 14, joint}}, WriteUndecided},
-		{"joint ones of departing members do not count", []step{{14, 50, joint}}, WriteUndecided},
-		{"joint ones with other slots do not add up", []step{{0, 42, joint}, {42, 14, otherJoint}}, WriteUndecided},
-		{"21 joint ones do not hide an ordinary quorum", []step{{0, 21, joint}, {21, 43, saved}}, WriteSaved},
-		{"joint votes for a newer version cover", []step{{0, 20, joint}, {20, 23, jointSuperseded}}, WriteCovered},
-		{"ordinary ones do not add to those", []step{{0, 42, jointSuperseded}, {42, 14, makeVote(message.VoteSuperseded)}}, WriteUndecided},
-		{"22 complete and 21 partial ones save", []step{{0, 21, markPartial(saved)}, {21, 22, saved}}, WriteSaved},
-		{"21 complete ones do not save", []step{{0, 31, markPartial(saved)}, {31, 21, saved}, {52, 12, makeVote(message.VoteConflict)}}, WriteUndecided},
-		{"21 complete ones do not cover", []step{{0, 43, markPartial(saved)}, {43, 21, makeVote(message.VoteSuperseded)}}, WriteUndecided},
-		{"partial ones do not save a superseded record", []step{{0, 31, markPartial(saved)}, {31, 21, saved}, {52, 1, makeVote(message.VoteSuperseded)}}, WriteCovered},
-		{"a complete one replaces a partial one for good", []step{{0, 43, markPartial(saved)}, {0, 22, saved}, {0, 43, markPartial(saved)}}, WriteSaved},
-		{"43 acknowledgements save", []step{{0, 43, saved}, {43, 21, invalid}}, WriteSaved},
-		{"42 acknowledgements do not save", []step{{0, 42, saved}, {42, 22, paused}}, WriteUndecided},
-		{"another configuration does not count", []step{{0, 42, saved}, {42, 22, message.Vote{Status: message.VoteSaved}}}, WriteUndecided},
-		{"an acknowledgement is final", []step{{0, 43, saved}, {0, 43, paused}}, WriteSaved},
-		{"an acknowledgement replaces a refusal", []step{{0, 43, paused}, {0, 43, saved}}, WriteSaved},
-		{"21 refusals of each kind do not fail", []step{{0, 21, full}, {21, 21, invalid}}, WriteUndecided},
-		{"22 full members fail", []step{{0, 22, full}}, WriteFull},
-		{"22 rejections fail", []step{{0, 22, invalid}}, WriteInvalid},
+		{"43 joint acknowledgements save", []step{{0, 13, otherJoint}, {13, 43, joint}}, true},
+		{"joint acknowledgements replace ordinary ones", []step{{0, 42, saved}, {0, 43, joint}, {0, 43, saved}}, true},
+		{"joint and ordinary ones do not add up", []step{{0, 42, saved}, {42, 14, joint}}, false},
+		{"joint ones of departing members do not count", []step{{14, 50, joint}}, false},
+		{"joint ones with other slots do not add up", []step{{0, 42, joint}, {42, 14, otherJoint}}, false},
+		{"21 joint ones do not hide an ordinary quorum", []step{{0, 21, joint}, {21, 43, saved}}, true},
+		{"contested joint ones do not count", []step{{0, 42, joint}, {42, 14, jointContested}}, false},
+		{"22 complete and 21 partial ones save", []step{{0, 21, markPartial(saved)}, {21, 22, saved}}, true},
+		{"21 complete ones do not save", []step{{0, 31, markPartial(saved)}, {31, 21, saved}, {52, 12, contested}}, false},
+		{"a complete one replaces a partial one for good", []step{{0, 43, markPartial(saved)}, {0, 22, saved}, {0, 43, markPartial(saved)}}, true},
+		{"43 acknowledgements save", []step{{0, 20, saved}, {20, 23, accepted}, {43, 21, invalid}}, true},
+		{"42 acknowledgements do not save", []step{{0, 42, saved}, {42, 22, paused}}, false},
+		{"a contested one does not count", []step{{0, 42, saved}, {42, 22, contested}}, false},
+		{"one for a record above the base does not count", []step{{0, 42, accepted}, {42, 22, aboveBase}}, false},
+		{"another configuration does not count", []step{{0, 42, saved}, {42, 22, message.Vote{Status: message.VoteSaved}}}, false},
+		{"an acknowledgement is final", []step{{0, 43, saved}, {0, 43, paused}, {0, 43, contested}}, true},
+		{"an acknowledgement replaces a refusal", []step{{0, 43, paused}, {0, 43, saved}}, true},
 	} {
-		t.Run(test.name, func(t *testing.T) { require.Equal(t, test.expected, runScript(0, test.script).DecideWrite()) })
+		t.Run(test.name, func(t *testing.T) {
+			tally := runScript(0, test.script)
+			require.Equal(t, test.isSaved, tally.IsDecisive(tally.ListAccepting(record.Version{})))
+		})
 	}
 }
 

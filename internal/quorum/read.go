@@ -1,8 +1,6 @@
 package quorum
 
 import (
-	"slices"
-
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -95,7 +93,7 @@ func (t *Tally) DecideRead(read Read) ReadOutcome {
 	// ReadReopened returns no version, so a minimum version from before the reopening does not prevent it.
 	isReopened := !held.Record.IsValidInEra(t.config.Era) && read.MinVersion.Era() < t.config.Era
 	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && (isReopened || held.Version.Compare(read.MinVersion) >= 0)
-	if !isEligible || !t.isDecisive(t.ListAtMost(held.Version)) {
+	if !isEligible || !t.IsDecisive(t.ListAtMost(held.Version)) {
 		return ReadUndecided
 	}
 	expiry := t.DecideExpiry(held)
@@ -126,20 +124,6 @@ func (t *Tally) ListAtMost(version record.Version) ring.Slots {
 // Later reads, and so later writers, then find it. An unconfirmed version may be a failed write.
 func (t *Tally) IsConfirmed(version record.Version) bool {
 	return !t.IsQuorum(t.config.AllSlots() &^ t.Filter(func(vote *message.Vote) bool { return vote.Version == version }))
-}
-
-// FindConfirmedSequence returns the highest sequence up to that of version which so many members have reached
-// that the others are no quorum. Later reads find at least that sequence, unless faulty members retract their votes.
-func (t *Tally) FindConfirmedSequence(version record.Version) uint64 {
-	var sequences []uint64
-	for slot := range t.ListAtMost(version).All() {
-		sequences = append(sequences, t.votes[slot].Version.Sequence)
-	}
-	slices.Sort(sequences)
-	if index := len(sequences) - 1 - (t.config.Size() - t.config.Quorum()); index >= 0 {
-		return sequences[index]
-	}
-	return 0
 }
 
 // FindCommonVersion returns the version with the most complete votes.

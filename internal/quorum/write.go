@@ -2,60 +2,32 @@ package quorum
 
 import (
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 )
 
-// WriteOutcome is the result of the write rule.
-type WriteOutcome uint8
-
-// The outcomes of a write.
-const (
-	// WriteUndecided says that the write needs more votes.
-	WriteUndecided WriteOutcome = iota
-	// WriteSaved says that a quorum has the records on disk.
-	WriteSaved
-	// WriteCovered says that a quorum has the only record of the write, or a newer version, on disk.
-	WriteCovered
-	// WriteFull says that an honest member is at the storage cap of the range.
-	WriteFull
-	// WriteInvalid says that an honest member rejects a record.
-	WriteInvalid
-	// WriteContested says that an honest member has held another record with the sequence of one of the write.
-	WriteContested
-)
-
-// DecideWrite applies the write rule.
-func (t *Tally) DecideWrite() WriteOutcome {
-	switch {
-	case t.isDecisive(t.ListSaving()):
-		return WriteSaved
-	case t.isDecisive(t.ListCovering()):
-		return WriteCovered
-	case t.IncludesHonestMember(t.FilterStatus(message.VoteFull)):
-		return WriteFull
-	case t.IncludesHonestMember(t.FilterStatus(message.VoteInvalid)):
-		return WriteInvalid
-	case t.IncludesHonestMember(t.FilterStatus(message.VoteConflict)):
-		return WriteContested
-	}
-	return WriteUndecided
+// ListAcknowledging returns the members whose acknowledgement satisfies matches, and whose votes add up.
+func (t *Tally) ListAcknowledging(matches func(*message.Vote) bool) ring.Slots {
+	matching := t.Filter(matches)
+	return t.selectAcknowledgements(matching&t.FilterStatus(message.VoteSaved), matching&t.FilterStatus(message.VoteJointSaved))
 }
 
-// ListSaving returns the members that hold the records of a write, and whose votes add up.
-func (t *Tally) ListSaving() ring.Slots {
-	return t.selectAcknowledgements(t.FilterStatus(message.VoteSaved), t.FilterStatus(message.VoteJointSaved))
+// ListAccepting returns those members of ListAcknowledging that report no rival. If the write is a fence, they hold no
+// record above base, which is otherwise zero. The write rule needs them to be decisive.
+func (t *Tally) ListAccepting(base record.Version) ring.Slots {
+	return t.ListAcknowledging(func(vote *message.Vote) bool {
+		return vote.Standing != message.StandingContested && vote.Version.Compare(base) <= 0
+	})
 }
 
-// ListCovering is ListSaving for the members that hold the only record of a write, or a newer version.
-func (t *Tally) ListCovering() ring.Slots {
-	return t.selectAcknowledgements(t.FilterStatus(message.VoteSaved)|t.FilterStatus(message.VoteSuperseded),
-		t.FilterStatus(message.VoteJointSaved)|t.FilterStatus(message.VoteJointSuperseded))
+// ListLatest returns those members of ListAcknowledging that hold the records themselves, and know of no higher write.
+func (t *Tally) ListLatest() ring.Slots {
+	return t.ListAcknowledging(func(vote *message.Vote) bool { return vote.Standing == message.StandingLatest })
 }
 
-// IsWriteReplaced reports whether a quorum holds a higher sequence than the only record of a write, which
-// can then never become the latest version. A recovery may lose a version that fewer members hold.
-func (t *Tally) IsWriteReplaced() bool {
-	return t.isDecisive(t.selectAcknowledgements(t.FilterStatus(message.VoteSuperseded), t.FilterStatus(message.VoteJointSuperseded)))
+// ListContesting returns the members that report a rival.
+func (t *Tally) ListContesting() ring.Slots {
+	return t.Filter(func(vote *message.Vote) bool { return vote.Standing == message.StandingContested })
 }
 
 // selectAcknowledgements returns the ordinary or the joint ones, whichever can still form a quorum.

@@ -20,6 +20,8 @@ const (
 	RolePromise
 	// RoleFence announces a conditional write.
 	RoleFence
+	// RoleCount is the number of roles.
+	RoleCount
 )
 
 // SharedKeyBits is the length of the prefix that the three keys of a name share. They differ in the next two bits.

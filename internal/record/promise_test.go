@@ -47,7 +47,6 @@ func TestPromiseHasTheVersionOfItsRecordAndAnotherKeyInItsRange(t *testing.T) {
 		require.Equal(t, signed.Key(), r.NameKey())
 		require.NotEqual(t, signed.Key(), r.Key())
 		require.Equal(t, signed.Key().Prefix(record.SharedKeyBits), r.Key().Prefix(record.SharedKeyBits))
-		require.Equal(t, record.MaskRole(signed.Key()), record.MaskRole(r.Key()))
 		require.ErrorIs(t, record.VerifyAll([]*record.Record{r}, [32]byte{8}), record.ErrInvalid)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"unicode/utf8"
 
 	"pollen.example/pollen/internal/identity"
@@ -34,7 +35,8 @@ const (
 	signatureDomain = "pollen record v1\x00"
 	// blobMarker never occurs in UTF-8, so no name maps to the key of a blob. The bytes 0xf8 to
 	// 0xfe, which have the same property, are reserved for the keys of future kinds.
-	blobMarker = 0xff
+	blobMarker   = 0xff
+	ballotPrefix = ".pollen/ballot/"
 )
 
 // Errors of Verify and Sign.
@@ -155,11 +157,6 @@ func (r *Record) Verify(networkID [32]byte) error {
 	if err := r.validateFields(); err != nil {
 		return err
 	}
-	return r.VerifySignature(networkID)
-}
-
-// VerifySignature checks only that the owner has signed the header of r, which need not have its value.
-func (r *Record) VerifySignature(networkID [32]byte) error {
 	if !r.Owner.Verify(r.buildSignedMessage(networkID), r.Signature) {
 		return fmt.Errorf("%w: signature does not match owner %s in this network", ErrInvalid, r.Owner)
 	}
@@ -195,13 +192,15 @@ func (r *Record) validateFields() error {
 		return fmt.Errorf("%w: expiry is %d, limit is %d", ErrInvalid, r.ExpiresAt, uint64(MaxExpiresAt))
 	case r.Pruned && (r.ExpiresAt == 0 || len(r.Value) > 0):
 		return fmt.Errorf("%w: a pruned record needs an expiry and no value", ErrInvalid)
-	case r.Role != RoleRecord && (r.Role > RoleFence || r.IsFinal() || r.Pruned || len(r.Value) > 0):
+	case r.Role != RoleRecord && (r.Role >= RoleCount || r.IsFinal() || r.Pruned || len(r.Value) > 0):
 		return fmt.Errorf("%w: a promise needs role 1 or 2, a kind that is not final, and no value", ErrInvalid)
 	// The hash in the promise of a tombstone is that of the empty value.
 	case !r.Pruned && (r.Role == RoleRecord || r.IsDeletion()) && r.ValueHash != sha256.Sum256(r.Value):
 		return fmt.Errorf("%w: value does not match its hash", ErrInvalid)
 	case r.IsDeletion() && (len(r.Value) > 0 || r.ExpiresAt != 0):
 		return fmt.Errorf("%w: a revocation or a tombstone has no value and no expiry", ErrInvalid)
+	case r.IsObsoleteBallot():
+		return fmt.Errorf("%w: expiry 1 is reserved for names that start with %q", ErrInvalid, ballotPrefix)
 	case r.Kind != KindBlob:
 		return ValidateName(r.Name)
 	case r.Name != "" || r.Sequence != 1:
@@ -249,6 +248,12 @@ func (r *Record) IsFinal() bool { return r.Kind == KindBlob || r.Kind == KindRev
 
 // IsDeletion reports whether r is a tombstone or a revocation.
 func (r *Record) IsDeletion() bool { return r.Kind == KindTombstone || r.Kind == KindRevocation }
+
+// IsObsoleteBallot reports whether r has the form of the always expired records by which releases up to fa62737 ordered
+// writes. Stores drop those.
+func (r *Record) IsObsoleteBallot() bool {
+	return r.ExpiresAt == 1 && strings.HasPrefix(r.Name, ballotPrefix)
+}
 
 // IsValidInEra reports whether a range in era may accept and serve r, which is nil for an absent
 // key. A reopened range may have lost a newer version of any record that is not final.

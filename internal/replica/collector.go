@@ -48,7 +48,7 @@ type collector struct {
 	// voted holds the voters of sets, late those that were overdue, and flushed those of the latest batch.
 	voted, late, flushed ring.Slots
 	sets                 []message.VoteSet
-	conflict             *record.Record
+	attachment           *record.Record
 	// cancelFlush is set while a batch is scheduled.
 	cancelFlush env.Cancel
 	// completeFlushCount counts the batches since the collector has had enough votes.
@@ -193,5 +193,5 @@ func (c *collector) flush() {
 	if c.voted == 0 && c.voteCount == 0 {
 		return
 	}
-	c.request.Reply(&message.VoteBatch{Sets: slices.Clone(c.sets), Record: c.conflict, IsFinal: isFinal})
+	c.request.Reply(&message.VoteBatch{Sets: slices.Clone(c.sets), Record: c.attachment, IsFinal: isFinal})
 }

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -110,10 +111,17 @@ func (f *forwarder) askMember(c *collector, slot int) {
 		return
 	}
 	f.transport.Call(c.config.Contact(slot), write, rpc.CallOptions{Timeout: writeForwardTimeout, OnBehalfOf: c.request}, func(reply message.Message, _ error) {
-		voteReply, stored := message.UnpackVoteReply(reply)
-		if c.conflict == nil && stored != nil && write.FindSuperseded(stored) >= 0 && stored.Verify(f.networkID) == nil {
-			c.conflict = stored
+		voteReply, attached := message.UnpackVoteReply(reply)
+		if attached != nil && f.isBetterAttachment(write, attached, c.attachment) {
+			c.attachment = attached
 		}
 		c.addAnswer(slot, voteReply)
 	})
+}
+
+// isBetterAttachment reports whether the client of write needs attached, which is not verified, more than kept.
+func (f *forwarder) isBetterAttachment(write *message.Write, attached, kept *record.Record) bool {
+	return (kept == nil || attached.Version().Compare(kept.Version()) > 0) &&
+		(write.FindContested(attached) >= 0 || write.IsNewerBase(attached)) &&
+		record.VerifyAll([]*record.Record{attached}, f.networkID) == nil
 }

@@ -22,6 +22,8 @@ const (
 	minWorkBits = 10
 	// recordCost is the number of bytes that a record counts for, besides its value.
 	recordCost = 1024
+	// promiseCost is the number of bytes that a promise counts for in the rate.
+	promiseCost = 256
 	// ownerShare is the part of the free rate and burst of a range that one owner may use.
 	ownerShare = 0.5
 	// maxRateAccounts limits the ranges and owners whose recent volume a member remembers.
@@ -53,13 +55,12 @@ func (l Limits) ComputeFill(recordCount, byteCount uint64) float64 {
 	return max(float64(recordCount)/float64(l.MaxRecordCount), float64(byteCount)/float64(l.MaxByteCount))
 }
 
-// rateAccount names the volume of one owner in a range, that of the whole range, its new keys, or its free ballots.
+// rateAccount names the volume of one owner in a range, that of the whole range, or its new keys.
 type rateAccount struct {
-	prefix        keyspace.Prefix
-	owner         identity.ID
-	isWholeRange  bool
-	countsKeys    bool
-	countsBallots bool
+	prefix       keyspace.Prefix
+	owner        identity.ID
+	isWholeRange bool
+	countsKeys   bool
 }
 
 // quota holds a token bucket for each account that was charged recently.
@@ -92,20 +93,6 @@ func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Pr
 	}
 }
 
-// takeFreeBallot reports whether a new ballot in prefix may count for nothing. The write that needs it may add no bytes to
-// its own range. No member can check that, so these keys have a KeyRate of their own.
-func (q *quota) takeFreeBallot(now time.Duration, prefix keyspace.Prefix) bool {
-	account := rateAccount{prefix: prefix, countsBallots: true}
-	bucket := q.getBucket(account)
-	isTaken := bucket.Take(now, q.limits.KeyRate)
-	q.buckets.Add(account, bucket)
-	return isTaken
-}
-
-func (c change) isNewBallot() bool {
-	return c.newKeyCount == 1 && len(c.records) == 1 && c.records[0].IsBallot()
-}
-
 // isRefusedAt reports whether a range at fill has no space for c.
 func (c change) isRefusedAt(fill float64) bool {
 	return c.newKeyCount > 0 && fill >= 1 || c.growth > 0 && fill >= maxUpdateFill
@@ -132,7 +119,12 @@ func convertToWorkBits(pressure float64, byteCount int) uint8 {
 	return uint8(min(bits, message.MaxWorkBits))
 }
 
-func computeCost(r *record.Record) int { return len(r.Value) + recordCost }
+func computeCost(r *record.Record) int {
+	if r.Role != record.RoleRecord {
+		return promiseCost
+	}
+	return len(r.Value) + recordCost
+}
 
 // charge accounts for stored records. What an owner writes beyond its share does not count against
 // the range, so it raises no other owner's work.

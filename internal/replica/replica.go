@@ -47,7 +47,7 @@ type Membership struct {
 type Joint struct {
 	// Continuing is as in message.Vote.
 	Continuing ring.Slots
-	// Keys holds the keys of the joint acknowledgements so far. The store must keep their records.
+	// Keys holds all keys of each name with a joint acknowledgement so far. The store must keep their entries.
 	Keys map[keyspace.Key]bool
 }
 
@@ -59,21 +59,12 @@ type Replica struct {
 	store     *store.Store
 	authority Authority
 
-	// networkClock may be nil.
-	networkClock NetworkClock
-
 	quota         quota
 	forwarder     *forwarder
 	reads         readMeter
 	subscriptions subscriptionTable
 	// forgedAt holds the time of the latest invalid signature of each sender.
 	forgedAt *lru.Cache[identity.ID, time.Duration]
-}
-
-// NetworkClock is a pruning.Pruner.
-type NetworkClock interface {
-	MayHavePassed(unixSeconds uint64) bool
-	AwaitMeasurement(key keyspace.Key, onDone func())
 }
 
 // New registers a Replica with DefaultLimits in mux.
@@ -90,9 +81,6 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 	rpc.Handle(mux, v.handleWriteStored)
 	return v
 }
-
-// UseNetworkTime lets a member with a slow clock refuse an expired record, if its writer asks for that. Votes follow the local clock.
-func (v *Replica) UseNetworkTime(clock NetworkClock) { v.networkClock = clock }
 
 // SetLimits replaces the write quotas.
 func (v *Replica) SetLimits(limits Limits) { v.quota.limits = limits }
@@ -127,22 +115,27 @@ func (v *Replica) voteOnRead(read *message.Read) (message.Vote, *record.Record) 
 		return message.Vote{}, nil
 	}
 	entry, _ := v.store.Lookup(read.Key)
+	if read.IncludesPromises {
+		entry = v.findRegisters(read.Key).findHighest()
+	}
 	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version, IsPartial: membership.IsPartial}
 	vote.Expired = v.hasPassed(entry.ExpiresAt)
 	if vote.Deadline = read.Deadline; read.Deadline == message.DeadlineNow {
-		vote.Deadline = uint64(max(v.env.WallTime().Unix(), 0))
+		vote.Deadline = v.readClock()
 	}
 	vote.IsPastDeadline = v.hasPassed(vote.Deadline)
 	if !read.NeedsValue || entry.Version.Compare(read.Known) <= 0 {
 		return vote, nil
 	}
-	return vote, v.loadRecord(read.Key)
+	return vote, v.loadRecord(entry.Key)
 }
 
 // hasPassed reports whether the local clock has reached unixSeconds. Zero means never.
 func (v *Replica) hasPassed(unixSeconds uint64) bool {
-	return unixSeconds != 0 && unixSeconds <= uint64(max(v.env.WallTime().Unix(), 0))
+	return unixSeconds != 0 && unixSeconds <= v.readClock()
 }
+
+func (v *Replica) readClock() uint64 { return uint64(max(v.env.WallTime().Unix(), 0)) }
 
 // loadRecord returns the stored record of key, or nil if it is absent or unreadable.
 func (v *Replica) loadRecord(key keyspace.Key) *record.Record {

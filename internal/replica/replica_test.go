@@ -112,9 +112,12 @@ func TestJointAcknowledgementFollowsSyncAndKeepsItsKey(t *testing.T) {
 	require.Empty(t, append(*replies, *olderReplies...))
 	f.RunFor(2 * time.Second)
 	require.Equal(t, []message.Message{&message.VoteReply{Vote: message.Vote{Status: message.VoteJointSaved, Continuing: 7}}}, *replies)
-	superseded, _ := message.UnpackVoteReply((*olderReplies)[0])
-	require.Equal(t, message.VoteJointSuperseded, superseded.Status)
-	require.True(t, f.membership.Joint.Keys[write.Records[0].Key()])
+	older, _ := message.UnpackVoteReply((*olderReplies)[0])
+	require.Equal(t, message.VoteJointSaved, older.Status)
+	require.Equal(t, message.StandingContested, older.Standing)
+	for role := range record.RoleCount {
+		require.True(t, f.membership.Joint.Keys[role.DeriveKey(write.Records[0].Key())], "role %d", role)
+	}
 }
 
 func TestRefusedWriteStoresNothing(t *testing.T) {
@@ -130,8 +133,6 @@ func TestRefusedWriteStoresNothing(t *testing.T) {
 		"other range":   {func(f *fixture) { f.membership.Config.Prefix = valid.Key().Prefix(20) }, signer.sign(record.Record{Name: "other", Sequence: 1}), message.VotePaused},
 		"earlier era":   {func(f *fixture) { f.membership.Config.Era = 1 }, valid, message.VoteInvalid},
 		"later era":     {nil, signer.sign(record.Record{Name: "other", Sequence: 1 << record.EraShift}), message.VoteInvalid},
-		"older":         {nil, signer.sign(record.Record{Name: "presence", Sequence: 4}), message.VoteSuperseded},
-		"same sequence": {nil, signer.sign(record.Record{Name: "presence", Sequence: 5, Value: []byte("x")}), message.VoteConflict},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

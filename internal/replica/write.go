@@ -38,25 +38,17 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		v.forgedAt.Add(request.From, v.env.Now())
 		return
 	}
-	key := write.Records[0].Key()
-	if write.RequiresLive && v.networkClock != nil && v.authority.FindConfig(write.Ref) != nil {
-		v.networkClock.AwaitMeasurement(key, func() { v.answerWrite(request, write) })
-	} else {
-		v.answerWrite(request, write)
-	}
-	v.forward(request, write, key)
-}
-
-func (v *Replica) answerWrite(request *rpc.Request, write *message.Write) {
-	vote, conflict := v.voteOnWrite(write)
+	vote := v.voteOnWrite(write)
 	switch {
 	case request.IsOneWay:
 		// Nothing is acknowledged, so the records can share a later commit.
-	case vote.Status == message.VoteSaved || vote.Status == message.VoteSuperseded || vote.Continuing != 0:
-		v.store.Sync(func() { v.sendVote(request, write, vote, conflict) })
+	case vote.IsAcknowledgement():
+		attachment := v.addStanding(&vote, write)
+		v.store.Sync(func() { v.sendVote(request, write, vote, attachment) })
 	default:
-		v.sendVote(request, write, vote, conflict)
+		v.sendVote(request, write, vote, nil)
 	}
+	v.forward(request, write, write.Records[0].Key())
 }
 
 // describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.
@@ -66,6 +58,9 @@ func describeWrite(write *message.Write, config *ring.Config) overload.Work {
 	work := overload.Work{Class: overload.ClassWrite, Level: write.ShedLevel, IgnoresUplink: write.Forward == 0}
 	if write.Forward != 0 {
 		work.Bytes = write.Forward.Count() * len(wire.Encode(write))
+		if write.Records[0].Role != record.RoleRecord {
+			work.AnnouncedBytes = write.Forward.Count() * record.MaxValueSize
+		}
 		if config != nil && config.Reachable().Count() >= config.Quorum() {
 			work.Class = overload.ClassDirectWrite
 		}
@@ -82,65 +77,38 @@ func isWellFormed(write *message.Write) bool {
 	})
 }
 
-// voteOnWrite stores all records of write or none. It also returns the stored record that prevents
-// the write, if any. The caller sends an acknowledgement only after the store is synchronized.
-func (v *Replica) voteOnWrite(write *message.Write) (message.Vote, *record.Record) {
+// voteOnWrite merges all records of write or none. The caller sends an acknowledgement only after the store is synchronized.
+func (v *Replica) voteOnWrite(write *message.Write) message.Vote {
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
-	if found {
-		vote, conflict := v.storeWrite(membership, write)
-		if membership.Joint != nil {
-			membership.Joint.convertVote(&vote, write)
+	if !found {
+		// A member that fell further behind with each write would have to compare it with every source.
+		if membership.Writable {
+			v.storeWrite(membership, write)
 		}
-		return vote, conflict
+		return message.Vote{}
 	}
-	// A member that fell further behind with each write would have to compare it with every source.
-	if membership.Writable {
-		v.storeWrite(membership, write)
+	vote := v.storeWrite(membership, write)
+	if joint := membership.Joint; joint != nil && vote.Status == message.VoteSaved {
+		vote.Status, vote.Continuing = message.VoteJointSaved, joint.Continuing
+		for _, r := range write.Records {
+			for role := range record.RoleCount {
+				joint.Keys[role.DeriveKey(r.NameKey())] = true
+			}
+		}
 	}
-	return message.Vote{}, nil
+	return vote
 }
 
-// convertVote turns an acknowledgement of write into a joint one.
-func (j *Joint) convertVote(vote *message.Vote, write *message.Write) {
-	switch vote.Status {
-	case message.VoteSaved:
-		vote.Status = message.VoteJointSaved
-	case message.VoteSuperseded:
-		vote.Status = message.VoteJointSuperseded
-	default:
-		return
-	}
-	vote.Continuing = j.Continuing
-	for _, r := range write.Records {
-		j.Keys[r.Key()] = true
-	}
-}
-
-func (v *Replica) storeWrite(membership Membership, write *message.Write) (message.Vote, *record.Record) {
+func (v *Replica) storeWrite(membership Membership, write *message.Write) message.Vote {
 	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records), IsPartial: membership.IsPartial}
 	if vote.Status != message.VoteSaved {
-		return vote, nil
+		return vote
 	}
-	change, conflicting := v.planChange(write.Records)
-	if conflicting != nil {
-		vote.Status = message.VoteSuperseded
-		if stored, _ := v.store.Lookup(conflicting.Key()); stored.Version.Sequence == conflicting.Sequence {
-			vote.Status = message.VoteConflict
-		}
-		return vote, v.loadRecord(conflicting.Key())
-	}
-	if write.RequiresLive && slices.ContainsFunc(change.records, v.mayHaveExpired) {
-		vote.Status = message.VotePaused
-		return vote, nil
-	}
-	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, &change); vote.Status == message.VoteSaved {
+	change := v.planChange(write)
+	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}
-	return vote, nil
-}
-
-func (v *Replica) mayHaveExpired(r *record.Record) bool {
-	return v.hasPassed(r.ExpiresAt) || r.ExpiresAt != 0 && v.networkClock != nil && v.networkClock.MayHavePassed(r.ExpiresAt)
+	return vote
 }
 
 // checkRecords returns VoteSaved if the checks that need no stored record pass.
@@ -164,49 +132,46 @@ type change struct {
 	growth int
 }
 
-// planChange returns the records that are new, or else the first record whose sequence number
-// is not above that of a different stored record. The member may have acknowledged the rival of a contested one.
-func (v *Replica) planChange(records []*record.Record) (planned change, conflicting *record.Record) {
-	for _, r := range records {
-		entry, exists := v.store.Lookup(r.Key())
-		switch {
-		case r.Sequence > entry.Version.Sequence:
-			planned.records = append(planned.records, r)
-			if !exists {
-				planned.newKeyCount++
-			}
-			planned.growth += computeGrowth(r, entry)
-		case r.Version() != entry.Version || entry.IsContested:
-			return change{}, r
+// planChange returns the records and promises of write that the store needs. The first one of a name counts as its new
+// key. Later promises count for no bytes, so that a full range refuses no write for its promise.
+func (v *Replica) planChange(write *message.Write) (planned change) {
+	for _, r := range write.Records {
+		held := v.findRegisters(r.NameKey())
+		if !held.needs(r, write.WriteTerms) {
+			continue
+		}
+		planned.records = append(planned.records, r)
+		if held == (registers{}) {
+			planned.newKeyCount, planned.growth = planned.newKeyCount+1, planned.growth+recordCost
+		}
+		if r.Role == record.RoleRecord {
+			planned.growth += computeGrowth(r, held[record.RoleRecord])
 		}
 	}
-	return planned, nil
+	return planned
 }
 
-// computeGrowth returns the bytes that r adds in place of stored, which is zero for a new key. It
+// computeGrowth returns the bytes that r adds in place of stored, which is zero for an absent record. It
 // ignores the length of the integers, which is bounded and which the owner cannot reduce.
 func computeGrowth(r *record.Record, stored store.Entry) int {
 	if stored.Size == 0 {
-		return computeCost(r)
+		return len(r.Value)
 	}
 	normalized := *r
 	normalized.Sequence, normalized.ExpiresAt = stored.Version.Sequence, stored.ExpiresAt
 	return max(len(wire.Encode(&normalized))-int(stored.Size), 0)
 }
 
-// checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits. It removes a free ballot from the counts of planned.
-func (v *Replica) checkQuota(membership Membership, write *message.Write, planned *change) (message.VoteStatus, uint8) {
+// checkQuota returns VoteSaved, VoteFull, or VoteNeedsWork and the demanded bits.
+func (v *Replica) checkQuota(membership Membership, write *message.Write, planned change) (message.VoteStatus, uint8) {
 	if len(planned.records) == 0 {
 		return message.VoteSaved, 0
 	}
 	fill := v.quota.computeFill(v.env.Now(), v.store, membership.Config.Prefix, planned.newKeyCount)
-	if fill > freeFill && planned.isNewBallot() && v.quota.takeFreeBallot(v.env.Now(), membership.Config.Prefix) {
-		planned.newKeyCount, planned.growth = 0, 0
-	}
 	if planned.isRefusedAt(fill) {
 		return message.VoteFull, 0
 	}
-	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, *planned)
+	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
 	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
 		return message.VoteNeedsWork, bits
 	}

@@ -89,25 +89,21 @@ func TestFullRangeAcceptsWritesThatAddNoBytes(t *testing.T) {
 	}
 }
 
-func TestFullRangeAcceptsNewBallotsAtTheKeyRate(t *testing.T) {
+func TestFullRangeRefusesOnlyThePromiseOfANewName(t *testing.T) {
 	f, limits := newFixture(t), DefaultLimits()
-	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "presence", Sequence: 1}))
-	limits.MaxRecordCount, limits.KeyRate.Burst = 1, 4
+	existing, prepared := f.signValue("existing", 2), f.signValue("prepared", 1)
+	f.voteOn(f.signValue("existing", 1), message.WriteTerms{})
+	f.voteOn(f.buildPromise(prepared, record.RolePromise), message.WriteTerms{})
+	limits.MaxRecordCount = 1
 	f.voter.SetLimits(limits)
-	buildBallot := func(index int) record.Record {
-		return record.Record{Name: fmt.Sprint(record.BallotPrefix, index), Sequence: 1, ExpiresAt: record.BallotExpiry, Value: make([]byte, 8)}
+	for _, role := range []record.Role{record.RolePromise, record.RoleFence} {
+		vote, _ := f.voteOn(f.buildPromise(existing, role), message.WriteTerms{})
+		require.Equal(t, message.VoteSaved, vote.Status)
+		vote, _ = f.voteOn(f.buildPromise(f.signValue("new", 1), role), message.WriteTerms{})
+		require.Equal(t, message.VoteFull, vote.Status)
 	}
-	live, large := buildBallot(0), buildBallot(0)
-	live.ExpiresAt, large.Value = 0, make([]byte, 9)
-	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(live))
-	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(large))
-	for index := range 4 {
-		require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(buildBallot(index)))
-	}
-	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(buildBallot(4)))
-	require.Zero(t, f.voter.quota.getBucket(rateAccount{countsKeys: true}), "free ballots have used the rate of other keys")
-	f.RunFor(limits.KeyRate.Interval)
-	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(buildBallot(4)))
+	vote, _ := f.voteOn(prepared, message.WriteTerms{})
+	require.NotEqual(t, message.VoteFull, vote.Status, "the promise has counted as the new key")
 }
 
 func TestVolumeOfOneOwnerDemandsNoWorkOfOthers(t *testing.T) {

@@ -249,7 +249,6 @@ func (s *Service) storeRecords(records []*record.Record, sources *ring.Config, s
 		} else if _, err := s.Store.Put(r); err != nil {
 			return err
 		}
-		s.applyEarlyRival(r)
 	}
 	return rejection
 }

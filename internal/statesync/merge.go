@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -96,7 +97,8 @@ type merge struct {
 	// The sources in compared have listed their difference; those in partial only a part of it.
 	compared, partial, running, fetching ring.Slots
 	// With RefutesKeys, refuters holds the sources that have ever listed their whole difference while running,
-	// and holders those that have ever listed each key.
+	// and holders those that have ever listed a key of each name. A source that holds a record may have acknowledged
+	// a promise below it, so it refutes no key of that name.
 	refuters ring.Slots
 	holders  map[keyspace.Key]ring.Slots
 	// A key is requested only while its entry in requestCounts is not positive.
@@ -151,7 +153,7 @@ func (j *merge) compareSource(slot int) {
 
 func (j *merge) addHolder(slot int) {
 	for _, entry := range j.sources[slot].missing {
-		j.holders[entry.Key] = j.holders[entry.Key].With(slot)
+		j.holders[record.MaskRole(entry.Key)] |= ring.Slots(0).With(slot)
 	}
 	j.refuters |= j.running &^ j.partial
 }
@@ -160,13 +162,13 @@ func (j *merge) addHolder(slot int) {
 func (j *merge) countRequiredSources() int { return min(j.Threshold+j.SpareCount, j.Sources.Size()) }
 
 func (j *merge) isNeeded(entry Entry) bool {
-	return compareVersion(entry, j.service.Store) > 0 && (j.refuters&^j.holders[entry.Key]).Count() < j.countRequiredSources()
+	return compareVersion(entry, j.service.Store) > 0 && (j.refuters&^j.holders[record.MaskRole(entry.Key)]).Count() < j.countRequiredSources()
 }
 
 // mayBeRefutedSoon reports whether the sources that have not answered yet could refute key, and still have time to.
 func (j *merge) mayBeRefutedSoon(key keyspace.Key) bool {
 	possible := j.refuters | j.Sources.AllSlots()&^j.Excluded&^j.compared
-	return j.RefutesKeys && !j.hasAllowanceStarted() && (possible&^j.holders[key]).Count() >= j.countRequiredSources()
+	return j.RefutesKeys && !j.hasAllowanceStarted() && (possible&^j.holders[record.MaskRole(key)]).Count() >= j.countRequiredSources()
 }
 
 func (j *merge) hasAllowanceStarted() bool {

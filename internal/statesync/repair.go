@@ -76,7 +76,6 @@ func (r *Repairer) Start(s *Service, options Repair) {
 			return
 		}
 		r.failureCount = 0
-		s.sendRivals(comparison.Source, config.Prefix)
 		excess := slices.DeleteFunc(slices.Clone(difference.Changes), func(entry Entry) bool { return compareVersion(entry, comparison.Base) >= 0 })
 		// A partner that lacks more catches up by itself, or the next handoff prunes those records.
 		if options.MayPush && len(excess) <= 2*maxRepairCount {

@@ -92,19 +92,16 @@ type Service struct {
 	summarizer *Summarizer
 	// replyBudgets holds the bucket of replyRate for each source.
 	replyBudgets *lru.Cache[netip.Prefix, ratelimit.Bucket]
-	// earlyRivals holds the verified headers that have arrived before their winner.
-	earlyRivals *lru.Cache[keyspace.Key, *record.Record]
 }
 
 // New returns a Service and registers its handlers.
 func New(options Options) *Service {
 	s := &Service{
 		Options: options, published: map[message.CheckpointRoot]*publication{}, copies: map[keyspace.Prefix]*rangeCopy{}, summarizer: NewSummarizer(),
-		replyBudgets: lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets), earlyRivals: lru.New[keyspace.Key, *record.Record](maxEarlyRivals),
+		replyBudgets: lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets),
 	}
 	rpc.Handle(s.Mux, s.handleSummaryRequest)
 	rpc.Handle(s.Mux, s.handleBatchRequest)
-	rpc.Handle(s.Mux, s.handleRivalNotice)
 	return s
 }
 

@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 )
@@ -179,7 +178,6 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 		return
 	}
 	var batch message.RecordBatch
-	var contestedKeys []keyspace.Key
 	for index, key := range m.Keys {
 		if isFull(batch) {
 			break
@@ -192,17 +190,13 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 		if r, _ := s.Store.Get(key); r != nil {
 			batch.Records = append(batch.Records, r)
 		}
-		if entry.IsContested {
-			contestedKeys = append(contestedKeys, key)
-		}
 	}
-	s.chargeReply(request, message.CountValueBytes(batch.Records)+(len(batch.Records)+len(contestedKeys))*recordReadCost)
+	s.chargeReply(request, message.CountValueBytes(batch.Records)+len(batch.Records)*recordReadCost)
 	if m.Bulk {
 		request.Reply(&message.BulkRecordBatch{RecordBatch: batch})
 	} else {
 		request.Reply(&batch)
 	}
-	s.sendRivalsOf(contestedKeys, ring.Contact{ID: request.From})
 }
 
 func isFull(batch message.RecordBatch) bool {

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
@@ -32,7 +33,6 @@ func Open(disk Disk) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	s.markContestedEntries()
 	return s, nil
 }
 
@@ -135,17 +135,21 @@ func (s *Store) replay(log *scanner) ([]byte, error) {
 	return checksum.Sum(nil), nil
 }
 
+// obsoleteStatePrefix starts the names under which releases up to fa62737 kept the losers of ties.
+const obsoleteStatePrefix = "rival/"
+
+// applyFrame skips what only earlier releases used, so that the first compaction removes it.
 func (s *Store) applyFrame(f frame, offset int64) (err error) {
 	at := location{offset, f.payloadSize()}
 	switch f.kind() {
 	case frameRecord:
 		var r record.Record
-		if err = wire.Decode(f.payload(), &r); err == nil {
+		if err = wire.Decode(f.payload(), &r); err == nil && !r.IsObsoleteBallot() {
 			s.indexRecord(describeRecord(&r), at)
 		}
 	case frameState:
 		var state stateChange
-		if err = wire.Decode(f.payload(), &state); err == nil {
+		if err = wire.Decode(f.payload(), &state); err == nil && !strings.HasPrefix(state.name, obsoleteStatePrefix) {
 			s.indexState(&state, at)
 		}
 	case frameDeleteOutside:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
 )
 
 // ErrForeignRecords means that no record of a damaged Store is signed for the expected network.
@@ -26,7 +27,7 @@ func (s *Store) VerifyRecords(networkID [32]byte) error {
 		if err != nil {
 			return err
 		}
-		isSigned := r.Verify(networkID) == nil && !r.Owner.HasSmallOrder()
+		isSigned := record.VerifyAll([]*record.Record{r}, networkID) == nil && !r.Owner.HasSmallOrder()
 		isOwnNetwork = isOwnNetwork || isSigned
 		// A signature shows neither that a value has expired nor that an era has begun.
 		if !isSigned || s.suspectOffsets[entry.offset] && (r.Pruned || r.Era() > 0) {

@@ -25,9 +25,6 @@ func (s *Store) Snapshot() Index {
 	return Index{s.index}
 }
 
-// SetWriteObserver makes Put run observer just before it stores a version. It must not change the Store.
-func (s *Store) SetWriteObserver(observer func()) { s.beforePut = observer }
-
 // Lookup returns the entry of key.
 func (s Index) Lookup(key keyspace.Key) (Entry, bool) {
 	if entry := s.root.find(key); entry != nil {

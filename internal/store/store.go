@@ -22,8 +22,6 @@ var (
 type Store struct {
 	disk  Disk
 	index node
-	// beforePut is set by SetWriteObserver.
-	beforePut func()
 	// earliestExpiry is a lower bound of the expiry times of the unpruned records.
 	earliestExpiry uint64
 	stateTable
@@ -53,9 +51,8 @@ type Entry struct {
 	// Size is the length of the record's encoding.
 	Size   uint32
 	Pruned bool
-	// IsContested says that the record has replaced another one with the same sequence, here or in another store. See AddRival.
-	IsContested bool
-	// isHeader marks a record that only prevents a replay: a tombstone, a revocation or a pruned record.
+	Role   record.Role
+	// isHeader marks an entry that has no value to serve: a tombstone, a revocation, a pruned record or a promise.
 	isHeader bool
 }
 
@@ -84,37 +81,26 @@ func (s *Store) Put(r *record.Record) (stored bool, err error) {
 		return false, err
 	}
 	entry := describeRecord(r)
-	var rival *record.Record
 	if current, found := s.Lookup(entry.Key); found {
 		if current.Version.Compare(entry.Version) >= 0 {
 			return false, nil
 		}
-		if current.Version.Sequence == entry.Version.Sequence {
-			if rival, err = s.Get(entry.Key); err != nil {
-				return false, err
-			}
-		}
 		s.scheduleErasure(MaxErasureDelay)
 	}
-	if s.beforePut != nil {
-		s.beforePut()
-	}
 	s.indexRecord(entry, s.appendChange(frameRecord, r))
-	if rival != nil {
-		s.AddRival(rival)
-	}
 	return true, nil
 }
 
 func describeRecord(r *record.Record) Entry {
+	if r.Role != record.RoleRecord {
+		// A promise has no value that could expire.
+		return Entry{Key: r.Key(), Version: r.Version(), Role: r.Role, isHeader: true}
+	}
 	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned, isHeader: r.Pruned || r.IsDeletion()}
 }
 
 func (s *Store) indexRecord(entry Entry, at location) {
 	entry.offset, entry.Size = at.offset, at.payloadSize
-	if previous := s.index.find(entry.Key); previous != nil && previous.Version.Sequence == entry.Version.Sequence {
-		entry.IsContested = previous.IsContested || previous.Version != entry.Version
-	}
 	s.index.insert(&entry, 0)
 	if entry.ExpiresAt != 0 && !entry.Pruned {
 		s.earliestExpiry = min(s.earliestExpiry, entry.ExpiresAt)
@@ -142,12 +128,15 @@ func (s *Store) Entries(prefix keyspace.Prefix) iter.Seq[Entry] {
 	return Index{s.index}.Entries(prefix)
 }
 
-// Usage returns the number of records in prefix and the total size of their encodings.
+// CountPromises returns the number of promises and fences, which Usage includes.
+func (s *Store) CountPromises() uint64 { return s.index.promiseCount }
+
+// Usage returns the number of entries in prefix and the total size of their encodings.
 func (s *Store) Usage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {
 	return Index{s.index}.Usage(prefix)
 }
 
-// GetLiveUsage is Usage without tombstones, revocations and pruned records.
+// GetLiveUsage is Usage without tombstones, revocations, pruned records and promises.
 func (s *Store) GetLiveUsage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {
 	selected := s.index.selectRange(prefix)
 	return selected.liveCount, selected.liveByteCount

@@ -28,7 +28,7 @@ func (s *servedRequest) Admit(work overload.Work) bool {
 	t := s.endpoint
 	var delay time.Duration
 	if !work.IgnoresUplink {
-		delay = t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes)
+		delay = t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes+work.AnnouncedBytes)
 	}
 	now := t.env.Now()
 	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now

@@ -50,6 +50,9 @@ const maxLostVotes = 8
 // writeBackoffStep keeps rounds 400 ms apart, so that a write resumes soon after a handoff.
 const writeBackoffStep = 2
 
+// silentBackoffFactor multiplies the wait for the uplink in the backoff of a write that no member has answered.
+const silentBackoffFactor = 4
+
 // readPolicy lets the delay between rounds reach its maximum.
 var readPolicy = policy{probeCount: MaxProbeCount, maxBackoffStep: 5}
 
@@ -80,7 +83,9 @@ type Call struct {
 	Trace     tracing.Tracer
 	// OnHint, if set, receives the KeyHot replies.
 	OnHint func(from ring.Contact, hint *message.KeyHot, isDelegated bool)
-	nonce  [8]byte
+	// IsPrepared says that the members have accepted the first round of the write, which then precedes new writes.
+	IsPrepared bool
+	nonce      [8]byte
 	// digest is that of the queries. It is set when the first one is built.
 	digest ring.Hash
 
@@ -258,6 +263,10 @@ func (c *Call) startBackoff() {
 	c.backoffCount++
 	// Under load, the calls that members refuse first wait longest.
 	delay += overload.ExtendTimeout(c.collector.transport, 0, overload.Reply) * time.Duration(c.getLevel()/levelStep)
+	if c.policy.isBroadcast && t.Voted() == 0 {
+		// The probes of many writes to a silent range would otherwise fill the uplink.
+		delay += silentBackoffFactor * c.collector.transport.GetQueueDelay()
+	}
 	// Naming the members would cost busy forwarders more. Some rounds do, in case that all refusals are false.
 	d := c.summarizeDelegation()
 	delegatesAgain := c.state == callDelegating && d.refusalCount > d.delegateCount && c.round%4 != 3

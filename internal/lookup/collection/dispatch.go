@@ -169,7 +169,7 @@ func (c *Call) askSlot(slot int, a assignment) {
 // refuse the same reads. A write that a member has stored precedes new ones, or else the stores would diverge.
 func (c *Call) getLevel() uint8 {
 	switch {
-	case c.isNewWrite():
+	case c.isNewWrite() && !c.IsPrepared:
 		return overload.MaxLevel
 	case c.policy.isBroadcast:
 		return 0

@@ -137,15 +137,19 @@ func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
 		version := record.Version{Sequence: voteReply.Version.Sequence + 1}
 		return c.castVote(request, query, message.Vote{Status: message.VoteVersion, Ref: query.Ref, Version: version}, nil)
 	case *message.Write:
-		refusals := []message.VoteStatus{message.VoteSuperseded, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid, message.VoteJointSuperseded}
+		refusals := []message.VoteStatus{message.VoteSaved, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid, message.VoteJointSaved}
 		vote := message.Vote{Status: pickRandom(c, refusals), Ref: query.Ref}
 		if vote.Status == message.VoteNeedsWork {
 			vote.WorkBits = message.MaxWorkBits
 		}
-		if vote.Status == message.VoteJointSuperseded {
+		forged := c.forgeRecord(query.Records[0])
+		if vote.IsAcknowledgement() {
+			vote.Standing, vote.Version = message.StandingContested, forged.Version()
+		}
+		if vote.Status == message.VoteJointSaved {
 			vote.Continuing = math.MaxUint64
 		}
-		return c.castVote(request, query, vote, c.forgeRecord(query.Records[0]))
+		return c.castVote(request, query, vote, forged)
 	}
 	return false
 }

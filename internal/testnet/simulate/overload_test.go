@@ -146,6 +146,7 @@ func TestKnownBugCongestedUplinksExceedTheLatencyLimit(t *testing.T) {
 	expectMissedLimit(t, runOverload(t, "congested_uplinks", 0), "max_lookup_p99_ms", 9000)
 }
 
-func TestKnownBugFrequentPutsOfOneNameTimeOut(t *testing.T) {
-	expectMissedLimit(t, runOverload(t, "frequent_puts", 0), "min_write_success_share", 0.1)
+func TestFrequentPutsOfOneNameAreSaved(t *testing.T) {
+	result := runOverload(t, "frequent_puts", 0)
+	require.True(t, result.Passed, "%+v", result.Brief.Expectations)
 }

@@ -1,0 +1,143 @@
+package lookup
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
+)
+
+// A conditional write reads its base and the highest promise, has a quorum accept its fence above both, and sends its
+// record. An unconditional write is saved only by members without a higher fence. So one honest member sees both: either the
+// other write came first and is in the base, or it fails.
+//
+// A fence above a running write leaves that with an unknown outcome. So a conditional write waits once for each that it
+// finds, and members store its fence only if no further one has arrived.
+
+const (
+	// A write that yields waits for one to 1 + maxBackoffFactor times the duration of a round.
+	firstBackoffFactor, maxBackoffFactor = 2, 8
+	// After maxYieldCount unconditional writes of other devices, a conditional one stops yielding, or they could starve it.
+	maxYieldCount = 3
+	// It then steps firstForcedStep, a second of clock, ahead of them, and twice as far after each failure.
+	firstForcedStep, maxForcedStep = 1 << 18, 1 << 24
+)
+
+// conflictState is the progress of a conditional write among other writes.
+type conflictState struct {
+	// highest is the version that the previous attempt has found.
+	highest record.Version
+	// retryCount counts the failed attempts, and yieldCount those after which the highest version was a new unconditional one.
+	retryCount, yieldCount int
+	startedAt              time.Duration
+}
+
+// readBase starts an attempt. It tests the condition first, so that a write whose condition fails leaves no fence.
+func (w *keyWrite) readBase() {
+	c, isFinal := w.client, w.last.draft.IsFinal()
+	var base GetResult
+	var highest *record.Record
+	pendingCount := 2
+	finishRead := func(err error) {
+		if pendingCount--; err != nil {
+			w.queue.finishWrite(err)
+		} else if pendingCount == 0 && isFinal {
+			w.sendFinal()
+		} else if pendingCount == 0 {
+			w.reviewBase(base, highest)
+		}
+	}
+	w.conflicts.startedAt = c.env.Now()
+	cancelRead := c.readQuorum(w.queue.key, GetOptions{Timeout: c.getRemainingTime(w.deadline)}, func(seen observation) {
+		if base = seen.GetResult; seen.Err == nil {
+			seen.Err = w.last.options.Condition(base)
+		}
+		finishRead(seen.Err)
+	})
+	call := c.readHighest(w.queue.key, w.deadline, func(found *record.Record, err error) {
+		highest = found
+		finishRead(err)
+	})
+	w.buildTimeoutError = call.BuildTimeoutError
+	w.cancelStep = func() {
+		cancelRead()
+		call.Stop()
+	}
+}
+
+// reviewBase prepares the fence, unless another write is running. highest is nil for an unused name.
+func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
+	state, baseVersion := &w.conflicts, getVersion(base.Record)
+	if getVersion(highest).Compare(baseVersion) < 0 {
+		highest = base.Record
+	}
+	seen := getVersion(highest)
+	isNew, isFence := seen != state.highest, highest != nil && highest.Role == record.RoleFence
+	if state.highest, w.highestSequence = seen, seen.Sequence; isNew && !isFence && state.retryCount > 0 {
+		state.yieldCount++
+	}
+	yields, extraStep := isFence || state.yieldCount < maxYieldCount, uint64(0)
+	if !yields {
+		extraStep = min(uint64(firstForcedStep)<<min(state.yieldCount-maxYieldCount, 8), maxForcedStep)
+	}
+	switch {
+	case w.last.owner == nil && w.isOutranked(base.Record, highest):
+		w.queue.finishWrite(newSupersededError(&w.last.draft, highest))
+	case yields && isNew && seen != baseVersion:
+		w.backOff()
+	case w.sign(extraStep):
+		terms := message.WriteTerms{Yields: yields, Seen: seen, Base: baseVersion, NeedsTime: !yields}
+		w.startRound(w.newPrepare(record.RoleFence, terms, w.handleFence))
+	}
+}
+
+// isOutranked reports whether the record, which was signed elsewhere, can no longer get its fence accepted. An earlier
+// call of this client may have stored that.
+func (w *keyWrite) isOutranked(base, highest *record.Record) bool {
+	own := &w.last.draft
+	order := own.Version().Compare(getVersion(highest))
+	isForeignFence := order == 0 && highest.Role == record.RoleFence &&
+		highest.Signature != w.client.buildPromise(own, record.RoleFence).Signature
+	return order < 0 || isForeignFence || own.Sequence <= getVersion(base).Sequence
+}
+
+func (w *keyWrite) handleFence(result roundResult) {
+	newer := result.base
+	switch {
+	case errors.Is(result.err, errContested) || errors.Is(result.err, errEarlierEra) && w.last.owner != nil:
+		w.backOff()
+	case result.err != nil:
+		w.queue.finishWrite(result.explainError(w.signed, false, false))
+	case w.adoptTime(result.time):
+		// The fence that is now the highest is that of w.
+		w.conflicts.highest = w.signed.Version()
+		w.readBase()
+	case newer == nil:
+		w.send()
+	case newer.ExpiresAt != 0 && result.time.time.IsZero() || newer.Pruned && isLiveAt(newer, result.time.median.Time):
+		// The condition needs the state of the newer base, and its value.
+		w.backOff()
+	default:
+		isExpired := newer.ExpiresAt != 0 && !isLiveAt(newer, result.time.median.Time)
+		if err := w.last.options.Condition(GetResult{Record: newer, Expired: isExpired}); err != nil {
+			w.queue.finishWrite(err)
+		} else {
+			w.send()
+		}
+	}
+}
+
+// backOff starts another attempt after a random delay. It leaves the write window meanwhile, so that it blocks no other name.
+func (w *keyWrite) backOff() {
+	e, state := w.client.env, &w.conflicts
+	duration := max(cmp.Or(w.client.writeLatency, e.Now()-state.startedAt), minWriteLatency)
+	spread := ratelimit.ComputeBackoff(firstBackoffFactor*duration, maxBackoffFactor*duration, state.retryCount)
+	delay := duration + time.Duration(e.Random().Int64N(int64(spread)))
+	state.retryCount++
+	w.releaseWindow(false)
+	w.describeStep("while other devices write the same name")
+	w.cancelStep = e.After(min(delay, w.client.getRemainingTime(w.deadline)/2), w.claimWindow)
+}
