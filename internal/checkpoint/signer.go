@@ -136,7 +136,7 @@ func (g *signer) signOwnRoot(failureCount int) {
 // index covers the frozen state.
 func (g *signer) sign(index store.Index) message.Message {
 	h := g.handoff
-	if !g.updateFrozenState() || len(statesync.ListNewer(statesync.ListChanges(index, g.frozen, h.predecessor.Prefix), index)) > 0 {
+	if !g.updateFrozenState() || !g.isCoveredBy(index) {
 		return &message.Ack{}
 	}
 	digest := h.publishRoot(index, nil, h.predecessor.Contact(g.slot)).digest
@@ -146,6 +146,15 @@ func (g *signer) sign(index store.Index) message.Message {
 		h.transport.Send(h.predecessor.Contact(slot), signature)
 	}
 	return signature
+}
+
+func (g *signer) isCoveredBy(index store.Index) bool {
+	for entry := range g.frozen.Diff(index, g.handoff.predecessor.Prefix) {
+		if !index.Covers(entry) {
+			return false
+		}
+	}
+	return true
 }
 
 func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, reply func(message.Message)) {
@@ -179,7 +188,7 @@ func (g *signer) resolveProposal(proposer int, m *message.CheckpointProposal) {
 	h, own := g.handoff, &g.proposals[proposer]
 	current := h.sync.Store.Snapshot()
 	missing := statesync.ListNewer(m.Hints, current)
-	hinted := statesync.ApplyChanges(current, missing)
+	hinted := statesync.MergeEntries(current, missing)
 	switch r := h.findRoot(m.Root); {
 	case r != nil && r.cancelPublication != nil:
 		g.deliverIndex(m.Root, r.index, nil, h.predecessor.Contact(proposer))

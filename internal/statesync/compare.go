@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
@@ -76,7 +77,11 @@ type comparison struct {
 	symbols   sketch
 	symbolEnd uint16
 	// subtrees is a stack of the prefixes that differ.
-	subtrees                 []keyspace.Prefix
+	subtrees []keyspace.Prefix
+	// divided holds the prefixes in which the keys of one name may come in different replies. A record may have replaced a
+	// promise between two of those, which then show neither. So a second pass, which finds that record, lists them again.
+	divided                  []keyspace.Prefix
+	isSecondPass             bool
 	subtreeCount, newerCount int
 	difference               Difference
 	onDone                   func(Difference, error)
@@ -118,6 +123,9 @@ func (c *comparison) requestSummary() {
 		if err == nil && c.isStepDone() && c.UsesSketch && !c.IsApproximate {
 			c.verifySketch(summary.Digest)
 		}
+		if c.isStepDone() && len(c.divided) > 0 {
+			c.subtrees, c.divided, c.isSecondPass = c.divided, nil, true
+		}
 		if err != nil || c.isStepDone() {
 			c.finish(err)
 		} else {
@@ -145,7 +153,7 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 		return nil
 	case isFirst && c.Root != nil:
 		newer := ListNewer(summary.Hints, c.Base)
-		c.current, c.newerCount, c.difference.Hints = ApplyChanges(c.Base, newer), len(newer), summary.Hints
+		c.current, c.newerCount, c.difference.Hints = MergeEntries(c.Base, newer), len(newer), summary.Hints
 		if c.isRebased = true; c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
 			c.symbolEnd = 0
 			return c.checkLimits()
@@ -205,6 +213,11 @@ func (c *comparison) handleSubtree(prefix keyspace.Prefix, summary message.Subtr
 	if bitCount == 0 || len(summary.Children) != 1<<bitCount || prefix.Length+bitCount > keyspace.MaxPrefixLength {
 		return fmt.Errorf("%w: prefix %s has %d children", ErrInvalidReply, prefix, len(summary.Children))
 	}
+	// The index of a root never changes.
+	isDivided := prefix.Length <= record.SharedKeyBits && prefix.Length+bitCount > record.SharedKeyBits
+	if isDivided && c.Root == nil && !c.isSecondPass {
+		c.divided = append(c.divided, prefix)
+	}
 	for index, fingerprint := range summary.Children {
 		if child := prefix.Extend(uint64(index), bitCount); computeFingerprint(c.salt, c.current.Digest(child)) != fingerprint {
 			c.subtrees = append(c.subtrees, child)
@@ -221,7 +234,10 @@ func (c *comparison) addEntries(prefix keyspace.Prefix, entries []Entry) error {
 		}
 	}
 	changes := ListChanges(c.current, store.NewIndex(convertEntries(entries)), prefix)
-	c.newerCount += len(ListNewer(changes, c.current))
+	newer := ListNewer(changes, c.current)
+	if c.newerCount += len(newer); c.isSecondPass {
+		changes = newer
+	}
 	c.difference.Changes = append(c.difference.Changes, changes...)
 	return nil
 }

@@ -116,7 +116,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 		}
 		// Members differ in the versions of failed writes, so any version of a missing key will do.
 		for index, entry := range difference.Changes {
-			if _, exists := s.Store.Lookup(entry.Key); !exists {
+			if s.Store.FindCovering(entry.Key).Version.Sequence == 0 {
 				difference.Changes[index].Version = record.Version{Sequence: min(entry.Version.Sequence, 1)}
 			}
 		}

@@ -224,11 +224,16 @@ func (f *fetch) storeBatch(requested []Entry, slot int, reply message.Message) (
 	var newer []*record.Record
 	for _, r := range batch.Records {
 		supplied := Entry{Key: r.Key(), Version: r.Version()}
-		offset := slices.IndexFunc(requested[answeredCount:], func(entry Entry) bool { return entry.Key == supplied.Key })
+		isAnswered := func(entry Entry) bool {
+			return entry.Key == supplied.Key || r.Role == record.RoleRecord && entry.Key == record.RolePromise.DeriveKey(supplied.Key)
+		}
+		offset := slices.IndexFunc(requested[answeredCount:], isAnswered)
 		if offset < 0 {
 			return len(requested), fmt.Errorf("%w: key %s is out of order or was not requested", ErrInvalidReply, supplied.Key)
 		}
-		if answeredCount += offset + 1; supplied.Version.Compare(requested[answeredCount-1].Version) >= 0 && compareVersion(supplied, f.service.Store) > 0 {
+		answeredCount += offset + 1
+		isSatisfied := func(entry Entry) bool { return isAnswered(entry) && supplied.Version.Compare(entry.Version) >= 0 }
+		if slices.ContainsFunc(requested[answeredCount-1:], isSatisfied) && compareVersion(supplied, f.service.Store) > 0 {
 			newer = append(newer, r)
 		}
 	}

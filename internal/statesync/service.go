@@ -119,13 +119,12 @@ func computeFingerprint(salt [8]byte, digest store.Digest) message.Fingerprint {
 
 // versionTable is a store.Store or a store.Index.
 type versionTable interface {
-	Lookup(key keyspace.Key) (store.Entry, bool)
+	FindCovering(key keyspace.Key) store.Entry
 }
 
 // compareVersion returns -1, 0 or 1 if entry is older than, equal to or newer than that of table.
 func compareVersion(entry Entry, table versionTable) int {
-	current, _ := table.Lookup(entry.Key)
-	return entry.Version.Compare(current.Version)
+	return entry.Version.Compare(table.FindCovering(entry.Key).Version)
 }
 
 // ListNewer returns the entries that are newer than those of table.
@@ -139,6 +138,11 @@ func ListChanges(base, index store.Index, prefix keyspace.Prefix) (changes []Ent
 		changes = append(changes, Entry{Key: entry.Key, Version: entry.Version})
 	}
 	return changes
+}
+
+// MergeEntries returns base as it would be after a fetch of newer, a result of ListNewer.
+func MergeEntries(base store.Index, newer []Entry) store.Index {
+	return base.Merge(convertEntries(newer)...)
 }
 
 // ApplyChanges is the inverse of ListChanges.

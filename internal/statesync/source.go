@@ -172,7 +172,8 @@ func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees [
 	return subtrees
 }
 
-// handleBatchRequest needs no source state: records are public and certify themselves.
+// handleBatchRequest needs no source state: records are public and certify themselves. A record answers for a
+// promise that it has replaced since the requester learned of that.
 func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatchRequest) {
 	if !s.admitReply(request) {
 		return
@@ -183,11 +184,11 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 			break
 		}
 		// The index decides, so that a record that is left out costs no disk read.
-		entry, _ := s.Store.Lookup(key)
-		if index < len(m.MinSequences) && entry.Version.Sequence < m.MinSequences[index] {
+		entry := s.Store.FindCovering(key)
+		if entry.Version.Sequence == 0 || index < len(m.MinSequences) && entry.Version.Sequence < m.MinSequences[index] {
 			continue
 		}
-		if r, _ := s.Store.Get(key); r != nil {
+		if r, _ := s.Store.Get(entry.Key); r != nil {
 			batch.Records = append(batch.Records, r)
 		}
 	}

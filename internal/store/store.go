@@ -54,6 +54,8 @@ type Entry struct {
 	Role   record.Role
 	// isHeader marks an entry that has no value to serve: a tombstone, a revocation, a pruned record or a promise.
 	isHeader bool
+	// isRecord is false for a promise, and for an entry that another peer has listed, whose Role is unknown.
+	isRecord bool
 }
 
 func (e *Entry) location() location { return location{e.offset, e.Size} }
@@ -74,17 +76,19 @@ func (s *Store) Err() error {
 	return s.commitErr
 }
 
-// Put stores r, which the caller has verified, unless the Store holds that version or a newer
+// Put stores r, which the caller has verified, unless the Store holds or covers that version or a newer
 // one. After a nil error, the next Sync makes that version or a newer one durable.
 func (s *Store) Put(r *record.Record) (stored bool, err error) {
 	if err := s.checkWritable(); err != nil {
 		return false, err
 	}
 	entry := describeRecord(r)
-	if current, found := s.Lookup(entry.Key); found {
-		if current.Version.Compare(entry.Version) >= 0 {
-			return false, nil
-		}
+	current := s.FindCovering(entry.Key)
+	if current.Version.Compare(entry.Version) >= 0 {
+		return false, nil
+	}
+	// A promise is usually obsolete a moment later.
+	if current.Version.Sequence != 0 || entry.Role == record.RolePromise {
 		s.scheduleErasure(MaxErasureDelay)
 	}
 	s.indexRecord(entry, s.appendChange(frameRecord, r))
@@ -96,11 +100,18 @@ func describeRecord(r *record.Record) Entry {
 		// A promise has no value that could expire.
 		return Entry{Key: r.Key(), Version: r.Version(), Role: r.Role, isHeader: true}
 	}
-	return Entry{Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned, isHeader: r.Pruned || r.IsDeletion()}
+	return Entry{
+		Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned,
+		isHeader: r.Pruned || r.IsDeletion(), isRecord: true,
+	}
 }
 
 func (s *Store) indexRecord(entry Entry, at location) {
 	entry.offset, entry.Size = at.offset, at.payloadSize
+	// A replay drops the same promise, so the log needs no frame for that.
+	if key, isCovered := s.index.findCoveredPromise(entry); isCovered {
+		s.index.remove(&key, 0)
+	}
 	s.index.insert(&entry, 0)
 	if entry.ExpiresAt != 0 && !entry.Pruned {
 		s.earliestExpiry = min(s.earliestExpiry, entry.ExpiresAt)
@@ -127,9 +138,6 @@ func (s *Store) Get(key keyspace.Key) (*record.Record, error) {
 func (s *Store) Entries(prefix keyspace.Prefix) iter.Seq[Entry] {
 	return Index{s.index}.Entries(prefix)
 }
-
-// CountPromises returns the number of promises and fences, which Usage includes.
-func (s *Store) CountPromises() uint64 { return s.index.promiseCount }
 
 // Usage returns the number of entries in prefix and the total size of their encodings.
 func (s *Store) Usage(prefix keyspace.Prefix) (recordCount, byteCount uint64) {

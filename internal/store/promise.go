@@ -1,0 +1,52 @@
+package store
+
+import (
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/record"
+)
+
+// A record covers the promises of its name up to its own version: it tells later writers all that they would. So a store
+// drops them, and a record stands for its promise key in every comparison. Nothing covers a fence, and a promise covers
+// no record. A key does not show its role, so each rule below needs one entry from the local store. See spec/promise.pml.
+
+// CountPromises returns the number of promises and fences, which Usage includes.
+func (s *Store) CountPromises() uint64 { return s.index.promiseCount }
+
+// FindCovering returns the entry of key, or a higher local record whose promise has that key.
+func (s Index) FindCovering(key keyspace.Key) Entry {
+	entry, _ := s.Lookup(key)
+	if other := s.root.find(record.RolePromise.DeriveKey(key)); other != nil && other.isRecord && other.Version.Compare(entry.Version) > 0 {
+		return *other
+	}
+	return entry
+}
+
+// FindCovering is Index.FindCovering.
+func (s *Store) FindCovering(key keyspace.Key) Entry { return Index{s.index}.FindCovering(key) }
+
+// Covers reports whether s holds local, an entry of the local store, or something that replaces it.
+func (s Index) Covers(local Entry) bool {
+	entry, _ := s.Lookup(local.Key)
+	if local.Role == record.RolePromise && entry.Version.Compare(local.Version) < 0 {
+		entry, _ = s.Lookup(record.RolePromise.DeriveKey(local.Key))
+	}
+	return entry.Version.Compare(local.Version) >= 0
+}
+
+// Merge returns s as a store would be after it had received entries, which are newer.
+func (s Index) Merge(entries ...Entry) Index {
+	s = s.With(entries...)
+	for _, entry := range entries {
+		if key, isCovered := s.root.findCoveredPromise(entry); isCovered {
+			s = s.Without(key)
+		}
+	}
+	return s
+}
+
+// findCoveredPromise returns the key of the local promise below n that entry covers, if there is one.
+func (n *node) findCoveredPromise(entry Entry) (key keyspace.Key, isCovered bool) {
+	key = record.RolePromise.DeriveKey(entry.Key)
+	promise := n.find(key)
+	return key, promise != nil && promise.Role == record.RolePromise && promise.Version.Compare(entry.Version) <= 0
+}
