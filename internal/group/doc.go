@@ -5,6 +5,8 @@
 // then take every step that the facts allow. Facts are self-certifying, are pushed through
 // collectors, and are pulled from random members while a transition is incomplete.
 //
+// Package lifecycle holds the only rule for votes, and package fence the write leases.
+//
 // docs/membership.md explains the protocol. The rules below are those that it leaves out; f is the
 // fault limit.
 //
