@@ -94,7 +94,9 @@ func (r *round) findDemandedBits() uint8 {
 	if isBacked {
 		limit = max(limit, demands[len(demands)-1-t.Config().FaultLimit()])
 	}
-	bits := min(limit, demands[min(t.Config().Quorum()-t.SelectCountable(r.ListUseful(t)).Count(), len(demands))-1])
+	// A round that has a quorum may still need a further clock.
+	missingCount := max(t.Config().Quorum()-t.SelectCountable(r.ListUseful(t)).Count(), 1)
+	bits := min(limit, demands[min(missingCount, len(demands))-1])
 	if bits < demands[0] || bits <= message.CountWorkBits(message.DeriveWorkChallenge(t.Config().Ref, r.call.GetDigest()), r.write.Work) {
 		return 0
 	}

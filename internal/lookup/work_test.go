@@ -45,3 +45,17 @@ func TestConcurrentProofsOfWorkLeaveTheEventLoopTimeBetweenAllSlices(t *testing.
 	}
 	require.GreaterOrEqual(t, c.Now()-startedAt, delaySum)
 }
+
+// The other members are a quorum, but the prepare needs a further clock.
+func TestDemandForWorkBesideAnUndecidedQuorumIsIgnored(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
+	members[1].SetClockOffset(time.Hour)
+	static.Corrupt(members[:1], func(query message.Query) (message.Vote, *record.Record) {
+		return message.Vote{Status: message.VoteNeedsWork, Ref: query.Header().Ref, WorkBits: message.MaxWorkBits}, nil
+	})
+	outcome := runPut(c, writer, record.Record{Name: "presence"}, lookup.WriteOptions{Lifetime: time.Minute})
+	require.ErrorIs(t, outcome.err, lookup.ErrUnavailable)
+	require.Empty(t, outcome.attempts)
+}
