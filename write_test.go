@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/pollentest"
 )
 
 func TestStoredWriteIsSaved(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	network, key := pollentest.New(t, pollentest.Options{}), pollen.GenerateKey()
 	writer, startedAt := network.NewClient(), time.Now()

@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	slowtest.Run(m)
+	m.Run()
 }
 
 // shell runs the program as a user with an empty home directory, which is also the working directory.
@@ -98,6 +98,7 @@ func (s *shell) initNetwork() {
 }
 
 func TestRecordCommands(t *testing.T) {
+	slowtest.Skip(t)
 	s := newShell(t)
 	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{}).File)
 	require.Contains(t, s.run(exitError, "put", "a").stderr, "pollen keygen")
@@ -155,6 +156,7 @@ func TestRecordCommands(t *testing.T) {
 }
 
 func TestCacheDirectoryIsAPathLikeTheOthers(t *testing.T) {
+	slowtest.Skip(t)
 	s := newShell(t)
 	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{PeerCount: 1}).File)
 	s.run(0, "keygen")
@@ -169,6 +171,7 @@ func TestCacheDirectoryIsAPathLikeTheOthers(t *testing.T) {
 }
 
 func TestDaemonsFormANetworkWithDefaults(t *testing.T) {
+	slowtest.Skip(t)
 	s := newShell(t)
 	s.initNetwork()
 	require.Contains(t, s.run(exitError, "network", "init").stderr, "never overwritten")

@@ -21,6 +21,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -36,6 +37,7 @@ func (a *apiTest) sendRaw(t *testing.T, requestLine, rest string) (int, io.Reade
 }
 
 func TestHTTP10GetsAWholeLargeValueOrAnError(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{PeerCount: 1})
 	value := strings.Repeat("x", 5000)
 	address := decodeJSON[map[string]string](t, a.expect(t, 200, call{"postLargeValue", "/v1/large-values/self", value, nil}).body)["address"]
@@ -56,6 +58,7 @@ func TestHTTP10GetsAWholeLargeValueOrAnError(t *testing.T) {
 }
 
 func TestSlowReaderStaysConnected(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{PeerCount: 1})
 	a.expect(t, 200, newPut("large", strings.Repeat("x", pollen.MaxValueSize)))
 	request := encodeAddresses(t, slices.Repeat([]string{"self/large"}, 1000)...)
@@ -73,6 +76,7 @@ func TestSlowReaderStaysConnected(t *testing.T) {
 }
 
 func TestClientSendsTheTokenOnlyToItsDaemon(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{PeerCount: 1})
 	getStatus := func(baseURL string) error {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, baseURL+"/v1/status", http.NoBody)
@@ -129,6 +133,7 @@ func (a *apiTest) putIfMatch(t *testing.T, peerCount int) []int {
 }
 
 func TestConditionalWritesThroughOnePeerLoseNoUpdate(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	for range 5 {
 		require.Equal(t, []int{200, 412, 412, 412, 412, 412, 412, 412}, a.putIfMatch(t, 1))

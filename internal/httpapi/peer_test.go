@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
 
@@ -36,6 +37,7 @@ func newAPITest(t *testing.T, options pollentest.Options) *apiTest {
 }
 
 func TestPeerAPI(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	t.Run("access control", a.testAccessControl)
 	t.Run("record lifecycle", a.testRecordLifecycle)
@@ -309,6 +311,7 @@ func TestWriteWaitsUntilSavedOrStored(t *testing.T) {
 }
 
 func TestClientThatStopsReadingLosesItsWatchSlots(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	a.expect(t, 200, newPut("large", strings.Repeat("x", pollen.MaxValueSize)))
 	body := encodeAddresses(t, slices.Repeat([]string{"self/large"}, 1000)...)

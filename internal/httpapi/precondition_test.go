@@ -14,6 +14,7 @@ import (
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/pollentest"
 )
@@ -35,6 +36,7 @@ func callDevice(t *testing.T, device *peer.Peer, method, body string, header htt
 }
 
 func TestConditionalWritesOfTwoDevicesLoseNoUpdate(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	network, key := pollentest.New(t, pollentest.Options{}), pollen.GenerateKey()
 	devices := make([]*peer.Peer, 2)

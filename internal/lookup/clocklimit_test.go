@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // listMisorderedOffsets returns the errors of two equal clocks at which a failed put outranks one that comes a second later.
@@ -62,17 +63,20 @@ func listMisorderedOffsets(t *testing.T, skew, fourthSkew time.Duration) (offset
 }
 
 func TestClocksThatAgreeKeepTheirOrderAroundTheirLimit(t *testing.T) {
+	slowtest.Skip(t)
 	for _, skew := range []time.Duration{-2 * time.Second, 900 * time.Millisecond, 2 * time.Second} {
 		require.Empty(t, listMisorderedOffsets(t, skew, 0), "skew %s", skew)
 	}
 }
 
 func TestClocksThatAgreeKeepTheirOrderIfTheMediansOfTwoQuorumsDifferWidely(t *testing.T) {
+	slowtest.Skip(t)
 	for _, skew := range []time.Duration{3 * time.Second, -5 * time.Second, 8 * time.Second} {
 		require.Empty(t, listMisorderedOffsets(t, skew, 0), "skew %s", skew)
 	}
 }
 
 func TestClocksThatAgreeKeepTheirOrderIfNoMajorityOfMembersAgrees(t *testing.T) {
+	slowtest.Skip(t)
 	require.Empty(t, listMisorderedOffsets(t, 8*time.Second, -8*time.Second))
 }

@@ -19,6 +19,7 @@ import (
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 var errChanged = errors.New("the version has changed")
@@ -55,6 +56,7 @@ func startAppends(c *static.Cluster, device *static.Peer, count int, onResult fu
 }
 
 func TestConditionalPutsLoseNoUpdateUnderFaults(t *testing.T) {
+	slowtest.Skip(t)
 	for _, lead := range []time.Duration{0, time.Hour} {
 		t.Run(fmt.Sprint("lead ", lead), func(t *testing.T) {
 			c := static.New(t)
@@ -108,6 +110,7 @@ func TestConditionalPutsLoseNoUpdateUnderFaults(t *testing.T) {
 }
 
 func TestOneOfSimultaneousConditionalPutsSucceeds(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	proof := c.StartGroup("*", 1, c.AddMembers(7))
 	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof), c.AddReader(proof), c.AddReader(proof)}

@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // failPut returns the record of a put that no member has received.
@@ -46,6 +47,7 @@ func getNextSequence(c *static.Cluster, p *static.Peer, key keyspace.Key) uint64
 }
 
 func TestOtherDeviceOutranksAFailedPutAfterABurst(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(4)
 	proof := c.StartGroup("*", 1, members)
@@ -134,6 +136,7 @@ func checkOrderAfterAFastClock(t *testing.T, offset time.Duration) {
 }
 
 func TestSustainedPutsOfManyDevicesAllSucceed(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(4)
 	proof := c.StartGroup("*", 1, members)
@@ -169,6 +172,7 @@ func TestRefusedFutureEraDoesNotHideAFailedPut(t *testing.T) {
 }
 
 func TestBurstOfADeviceWithAWrongClockWaitsForNoClock(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(4)
 	writer := c.AddReader(c.StartGroup("*", 1, members))
@@ -187,6 +191,7 @@ func TestBurstOfADeviceWithAWrongClockWaitsForNoClock(t *testing.T) {
 }
 
 func TestOverlappingPutsOfANameThatIsAheadAllSucceed(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(16)
 	proof := c.StartGroup("*", 1, members)
@@ -204,6 +209,7 @@ func TestOverlappingPutsOfANameThatIsAheadAllSucceed(t *testing.T) {
 }
 
 func TestNearDeviceStarvesNoPutOfAFarOne(t *testing.T) {
+	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		lead time.Duration
 		// seconds holds the clock offsets of the members, the near device and the far one.
@@ -231,6 +237,7 @@ func TestNearDeviceStarvesNoPutOfAFarOne(t *testing.T) {
 
 // Nearly every read of the far device finds a newest version that few members hold yet.
 func TestContinuousPutsOfAFastClockStarveNoOtherPut(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(16)
 	proof := c.StartGroup("*", 1, members)

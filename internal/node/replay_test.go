@@ -22,6 +22,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -234,6 +235,7 @@ func (r *recorder) describeState() (lines []string) {
 }
 
 func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRecording(startNetwork(t, 40, 10, 2, func(timing *ring.Timing) {
 		timing.ListInterval, timing.ResizeDelay = 4*time.Minute, 24*time.Hour
 	}))

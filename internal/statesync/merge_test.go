@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/statesync"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
@@ -90,6 +91,7 @@ func TestMergeIgnoresTheRecordsOfColluders(t *testing.T) {
 
 // The source may be the one honest holder of saved writes, or a colluder.
 func TestIndispensableSourceSuppliesAtALimitedRate(t *testing.T) {
+	slowtest.Skip(t)
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 8400, 1, 0)
 	sources, member := g.AddPeers(groupSize), g.AddPeer()
 	syncgroup.SilencePeers(sources[quorum:])
@@ -128,6 +130,7 @@ func TestSourceThatDoesNotSupplyItsRecordsDoesNotCount(t *testing.T) {
 }
 
 func TestMergeFetchesEachRecordOnceAndAroundStallingSources(t *testing.T) {
+	slowtest.Skip(t)
 	records := syncgroup.SignRecords(t, 300, 1, 1000)
 	for _, stallingCount := range []int{0, faultLimit} {
 		g := syncgroup.New(t, 1)
@@ -142,6 +145,7 @@ func TestMergeFetchesEachRecordOnceAndAroundStallingSources(t *testing.T) {
 }
 
 func TestStallingSourcesHardlyDelayAMerge(t *testing.T) {
+	slowtest.Skip(t)
 	records := syncgroup.SignRecords(t, 300, 1, 1000)
 	for missingCount, allowedDelay := range map[int]time.Duration{1: 2 * syncgroup.RoundTrip, 300: 3 * time.Second} {
 		measureMerge := func(stallingCount int) time.Duration {

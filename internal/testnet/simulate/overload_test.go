@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // freeAuditBackend charges no processor time in the audit, whose retries would sustain an overload.
@@ -70,6 +71,7 @@ func expectMissedLimit(t *testing.T, result *report.Report, pattern string, boun
 
 // 7 of the 16 members crash, which leaves a bare majority.
 func TestSavedWritesReturnAfterAnOverloadWithChurn(t *testing.T) {
+	slowtest.Skip(t)
 	result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) { s.Events[1].MemberCount = 7 })
 	require.Less(t, float64(result.Lookups.SuccessShare), 0.5, "the surge is no overload")
 	require.Positive(t, result.AuditedKeys)
@@ -78,6 +80,7 @@ func TestSavedWritesReturnAfterAnOverloadWithChurn(t *testing.T) {
 
 // 9 of the 16 members crash, so the group keeps its majority only by replacing some during the overload.
 func TestSaturatedGroupReplacesItsDeadMembers(t *testing.T) {
+	slowtest.Skip(t)
 	result := runOverload(t, "saturated_storm", 30)
 	require.Less(t, float64(result.Lookups.SuccessShare), 0.5, "the surge is no overload")
 	require.Positive(t, result.AuditedKeys)
@@ -87,6 +90,7 @@ func TestSaturatedGroupReplacesItsDeadMembers(t *testing.T) {
 
 // A put asks for the time and reads before it writes. A blob is only written.
 func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
+	slowtest.Skip(t)
 	for name, isBlob := range map[string]bool{"puts": false, "blobs": true} {
 		t.Run(name, func(t *testing.T) {
 			result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
@@ -106,6 +110,7 @@ func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 
 // This is twice the puts of TestSaturatedGroupKeepsSavingWrites, and ten times its lookups.
 func TestKnownBugHeavierOverloadSavesFewerPuts(t *testing.T) {
+	slowtest.Skip(t)
 	result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
 		s.Events, s.Load.LookupRate, s.Load.WriteRate = s.Events[:1], 0.01, 0.06
 	})
@@ -115,6 +120,7 @@ func TestKnownBugHeavierOverloadSavesFewerPuts(t *testing.T) {
 
 // 9 of the 16 members crash within 90 s. With free computation, the group replaces them in time.
 func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	hasLostWrites, wrongCount := false, 0
 	// The group survives on about one seed in six.
@@ -131,22 +137,27 @@ func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
 }
 
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
+	slowtest.Skip(t)
 	expectMissedLimit(t, runOverload(t, "saturated_uplinks", 0), "min_lookup_success_share", 0.05)
 }
 
 func TestKnownBugBusyProcessorFailsLookupsAfterAMassResume(t *testing.T) {
+	slowtest.Skip(t)
 	expectMissedLimit(t, runOverload(t, "mass_resume", 18), "min_lookup_success_share 70-100 s", 0.1)
 }
 
 func TestKnownBugLoginOnASlowUplinkExceedsTheLatencyLimit(t *testing.T) {
+	slowtest.Skip(t)
 	expectMissedLimit(t, runOverload(t, "login", 0), "max_lookup_p99_ms", 6000)
 }
 
 func TestKnownBugCongestedUplinksExceedTheLatencyLimit(t *testing.T) {
+	slowtest.Skip(t)
 	expectMissedLimit(t, runOverload(t, "congested_uplinks", 0), "max_lookup_p99_ms", 9000)
 }
 
 func TestFrequentPutsOfOneNameAreSaved(t *testing.T) {
+	slowtest.Skip(t)
 	result := runOverload(t, "frequent_puts", 0)
 	require.True(t, result.Passed, "%+v", result.Brief.Expectations)
 }
