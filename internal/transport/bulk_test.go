@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"testing"
@@ -24,6 +25,8 @@ type bulkCase struct {
 	lossShare                float64
 	jitter                   time.Duration
 	downlinkRate, uplinkRate float64
+	// uploadLimit is that of the learner. Zero selects the default.
+	uploadLimit int
 	// The limits are in virtual time.
 	maxDuration, maxMedianQueueDelay time.Duration
 }
@@ -51,6 +54,7 @@ func runBulkCopy(t *testing.T, c bulkCase) (duration, medianQueueDelay time.Dura
 	n := newTestNetwork(t, 1)
 	n.lossShare, n.jitter = c.lossShare, c.jitter
 	learner, copiedBytes := n.addPeer(0), 0
+	learner.SetUploadLimit(cmp.Or(c.uploadLimit, DefaultUploadLimit))
 	delays := addBottleneck(n, learner.host.Address(), c)
 	var fetchBatch func(source *testPeer)
 	fetchBatch = func(source *testPeer) {
@@ -79,6 +83,7 @@ func TestBulkCopy(t *testing.T) {
 	const rangeSize, second, millisecond = 11_000_000, time.Second, time.Millisecond
 	for _, c := range []bulkCase{
 		{name: "no loss", byteCount: rangeSize, sourceCount: 43, maxDuration: 10 * second},
+		{name: "high upload limit", byteCount: rangeSize, sourceCount: 43, uploadLimit: 125_000_000, maxDuration: 6 * second},
 		{name: "5% loss", byteCount: rangeSize, sourceCount: 43, lossShare: 0.05, jitter: 10 * millisecond, maxDuration: 20 * second},
 		{name: "silent sources", byteCount: rangeSize, sourceCount: 43, silentCount: 21, lossShare: 0.01, maxDuration: 20 * second},
 		{name: "one source", byteCount: 1_000_000, sourceCount: 1, lossShare: 0.01, maxDuration: 15 * second},

@@ -85,6 +85,8 @@ type probeRound struct {
 func (t *Endpoint) startProbeIfDue() {
 	p := &t.probe
 	hasTraffic := float64(p.sentBytes>>p.backoff+p.bulkBytes) >= float64(t.uplink.pacer.GetRate())*probeInterval.Seconds()
+	// Only a round widens the bulk window, so a high upload limit must not make them rare during a download.
+	hasTraffic = hasTraffic || float64(p.bulkBytes) >= DefaultUploadLimit*probeInterval.Seconds()
 	// Round trips say little about the link while the processor is the bottleneck.
 	canMeasure := len(p.references) == referenceCount && !t.load.IsProcessorBusy(t.env.Now())
 	if hasTraffic && canMeasure && p.round == nil && t.env.Now()-p.startedAt >= probeInterval {
