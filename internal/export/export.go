@@ -59,7 +59,8 @@ func (c *Client) Export(prefixes []keyspace.Prefix, output Output, onDone func(e
 			}
 			onVisited(remainder)
 		}
-		if route == nil {
+		// A loading group may hold any part of its records.
+		if route == nil || route.Config().IsLoading() {
 			return c.env.After(0, func() { finish(nil, output(archive.Range{Prefix: prefix}, nil)) })
 		}
 		return c.exportRange(prefix, route.Config(), output, finish)
@@ -68,7 +69,7 @@ func (c *Client) Export(prefixes []keyspace.Prefix, output Output, onDone func(e
 	return cancel
 }
 
-// exportRange reads prefix from config or its successors. After a split it passes the halves to onDone instead.
+// exportRange reads prefix from config or its successors. After a split or a reset it returns prefix to the walk.
 func (c *Client) exportRange(
 	prefix keyspace.Prefix, config *ring.Config, output Output, onDone func([]keyspace.Prefix, error),
 ) env.Cancel {
@@ -80,12 +81,12 @@ func (c *Client) exportRange(
 		collection.Close()
 	}
 	cancelRefresh = c.FollowRoute(prefix.FirstKey(), routeRefreshInterval, func(route *ring.Proof) {
-		if route.Config().Prefix.Covers(prefix) {
+		if route.Config().Prefix.Covers(prefix) && route.Config().ResetNumber() == config.ResetNumber() {
 			config = route.Config()
 			return
 		}
 		stop()
-		onDone([]keyspace.Prefix{prefix.Extend(0, 1), prefix.Extend(1, 1)}, nil)
+		onDone([]keyspace.Prefix{prefix}, nil)
 	})
 	cancelRead = collection.Read(func() Source { return buildServingSource(config) }, func(merged ring.Slots) {
 		exported := archive.Range{Prefix: prefix}

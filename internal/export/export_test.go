@@ -53,12 +53,13 @@ func newResult() *result { return &result{records: map[keyspace.Key]*record.Reco
 
 func startExport(c *cluster.Cluster, prefixes []keyspace.Prefix, r *result, output export.Output) {
 	host, startedAt := c.AddHost("exporter", c.MakeAddress(exporterIndex)), c.Now()
-	n := c.StartNode(host, node.Options{Key: identity.GenerateKey(host.Random()), UploadLimit: 10_000_000})
+	network := new(*c.Parameters)
+	n := c.StartNode(host, node.Options{Network: network, Key: identity.GenerateKey(host.Random()), UploadLimit: 125_000_000})
 	host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
 		r.receivedBytes += len(datagram)
 		n.Receive(from, datagram)
 	})
-	export.NewClient(host, c.Parameters, n).Export(prefixes, output, func(err error) {
+	export.NewClient(host, network, n).Export(prefixes, output, func(err error) {
 		require.False(c.T, r.isDone)
 		r.isDone, r.err, r.duration = true, err, c.Now()-startedAt
 	})
@@ -136,7 +137,7 @@ func TestExportReadsEveryRangeAndEveryKindOfEntry(t *testing.T) {
 
 // Each hidden record is on the fewest honest members that a saved write can be on.
 func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
-	const groupSize, colluderCount, storedCount, valueSize = 64, 21, 500, 1000
+	const groupSize, colluderCount, storedCount, injectedCount, valueSize = 64, 21, 500, 1024, 1000
 	colluders := map[int]*adversary.Colluder{}
 	c := cluster.New(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, AdjustTiming: []func(*ring.Timing){cluster.DisableRotation}})
 	c.WrapTransport = func(peer *cluster.Peer, transport rpc.Transport) rpc.Transport {
@@ -167,8 +168,8 @@ func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
 		r := runExport(c, wholeRing)
 		r.requireComplete(c)
 		require.GreaterOrEqual(t, len(r.records), storedCount, tactic)
-		// Each colluder can add a list of its keys, but hardly any record.
-		require.Less(t, len(r.records), storedCount*5/4, tactic)
+		// An invented record needs a colluder to list it and another to supply it: a ninth of them in each of two passes.
+		require.Less(t, len(r.records), storedCount+injectedCount/2, tactic)
 		copyCount := float64(r.receivedBytes) / (storedCount * valueSize)
 		require.Less(t, copyCount, cmp.Or(map[string]float64{"honest": 1.6}[tactic], 5), tactic)
 		t.Logf("%s: %s, %d bytes, %d entries, %d members", tactic, r.duration, r.receivedBytes, len(r.records), r.ranges[0].MemberCount)
@@ -235,7 +236,30 @@ func TestExportOfAGroupWithoutAQuorumIsIncompleteAndHasItsRecords(t *testing.T) 
 
 	cluster.CrashPeers(c.Peers[:1])
 	c.SupervisorHost.Kill()
-	require.Equal(t, []archive.Range{{}}, runExport(c, wholeRing).ranges)
+	r = runExport(c, wholeRing)
+	require.NotEmpty(t, r.ranges)
+	require.False(t, slices.ContainsFunc(r.ranges, archive.Range.IsSupplied))
+}
+
+// The reset has sealed the first range, and its new group is loading or does not exist.
+func TestExportReadsTheRangesAfterOneThatIsBeingReset(t *testing.T) {
+	c := cluster.Start(t, cluster.Options{PeerCount: 12, GroupSize: 4, Depth: 2, RootKey: cluster.RootKey.ID()})
+	first := keyspace.Prefix{Length: 2}
+	l := c.SignReset(nil, first, 0)
+	l.Publish()
+	l.Seal()
+	for _, step := range []func(){func() {}, l.StartGroup} {
+		step()
+		c.RunFor(time.Minute)
+		var complete []keyspace.Prefix
+		for _, exported := range runExport(c, wholeRing).ranges {
+			if exported.IsSupplied() {
+				require.True(t, exported.IsComplete)
+				complete = append(complete, exported.Prefix)
+			}
+		}
+		require.ElementsMatch(t, first.ListComplement(), keyspace.Union(complete))
+	}
 }
 
 func TestExportEndsAtTheFirstErrorOfItsOutput(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
@@ -73,8 +74,7 @@ func (r *read) startStage(next stage) {
 	}
 	r.stage, r.progressAt = next, r.client.env.Now()
 	if next == stageCopy {
-		buildSource := func() (*ring.Config, statesync.Scope) { return r.source.Config, r.source.Scope }
-		r.cancelStage = r.sync.Copy(prefix, buildSource, func() { r.startStage(stageMergeQuorum) })
+		r.cancelStage = r.startCopies(prefix)
 		return
 	}
 	threshold := min(slots.Count(), config.Quorum())
@@ -84,6 +84,24 @@ func (r *read) startStage(next stage) {
 		Threshold:  threshold, SpareCount: slots.Count() - threshold, Grace: spareTimeout,
 		IsUnlimited: next == stageMergeAll, OnMerged: r.recordMerged,
 	}, r.finish)
+}
+
+// startCopies copies each half by itself, because one copy has only half of the calls that the transport allows.
+func (r *read) startCopies(prefix keyspace.Prefix) env.Cancel {
+	buildSource := func() (*ring.Config, statesync.Scope) { return r.source.Config, r.source.Scope }
+	runningCount := 2
+	finishCopy := func() {
+		runningCount--
+		if runningCount == 0 {
+			r.startStage(stageMergeQuorum)
+		}
+	}
+	cancelLower := r.sync.Copy(prefix.Extend(0, 1), buildSource, finishCopy)
+	cancelUpper := r.sync.Copy(prefix.Extend(1, 1), buildSource, finishCopy)
+	return func() {
+		cancelLower()
+		cancelUpper()
+	}
 }
 
 func (r *read) recordMerged(merged ring.Slots) {

@@ -9,8 +9,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// searchAttemptCount is the number of searches after which a prefix counts as having no route.
-const searchAttemptCount = 2
+const (
+	// searchAttemptCount is the number of searches after which a prefix counts as having no route.
+	searchAttemptCount = 2
+	// minGapLength makes a walk search at several keys before it finds that the ring has no route at all.
+	minGapLength = 3
+)
 
 // Visitor processes prefix, which lies within the range of route. route is nil if none was found. It calls onDone once,
 // and never from inside the call, with the parts of prefix that must be visited again.
@@ -27,7 +31,7 @@ type walk struct {
 }
 
 // Walk cuts prefixes at the borders of the current ranges, and visits up to workerCount parts at a time.
-// The prefixes are disjoint, and there is at least one.
+// The prefixes are disjoint. Without any, onDone runs at once.
 func (c *Client) Walk(prefixes []keyspace.Prefix, workerCount int, visit Visitor, onDone func()) env.Cancel {
 	w := &walk{client: c, visit: visit, onDone: onDone, pending: slices.Clone(prefixes)}
 	w.workers = make([]env.Cancel, workerCount)
@@ -59,11 +63,7 @@ func (w *walk) searchRoute(worker int, prefix keyspace.Prefix, attemptCount int)
 			w.searchRoute(worker, prefix, attemptCount-1)
 			return
 		}
-		// A search may have found a neighbour in place of the route.
-		parts := keyspace.Partition(prefix, w.client.listRoutePrefixes())
-		if route != nil {
-			parts = keyspace.Partition(prefix, []keyspace.Prefix{route.Config().Prefix})
-		}
+		parts := keyspace.Partition(prefix, []keyspace.Prefix{w.client.estimateRange(prefix.FirstKey(), route)})
 		w.pending = append(w.pending, parts[1:]...)
 		w.workers[worker] = w.visit(parts[0], route, func(remainder []keyspace.Prefix) {
 			w.workers[worker], w.pending = nil, append(w.pending, remainder...)
@@ -73,11 +73,17 @@ func (w *walk) searchRoute(worker int, prefix keyspace.Prefix, attemptCount int)
 	})
 }
 
-func (c *Client) listRoutePrefixes() (prefixes []keyspace.Prefix) {
-	for _, route := range c.node.Router.Routes() {
-		prefixes = append(prefixes, route.Config().Prefix)
+// estimateRange returns the range of route. Without one it returns a range as small as any known one, so that
+// a gap hides none of the groups after it.
+func (c *Client) estimateRange(key keyspace.Key, route *ring.Proof) keyspace.Prefix {
+	if route != nil {
+		return route.Config().Prefix
 	}
-	return prefixes
+	length := uint8(minGapLength)
+	for _, known := range c.node.Router.Routes() {
+		length = max(length, known.Config().Prefix.Length)
+	}
+	return key.Prefix(length)
 }
 
 // FollowRoute searches for a newer route to key after each interval, and passes the best one to onRoute.

@@ -153,7 +153,9 @@ func (l *loader) beginRun(known *ring.ResetList, conflicting []keyspace.Prefix) 
 		l.isResumed = true
 		l.publishResets(known)
 	default:
-		l.surveyRanges(known, conflicting, func(ranges []plannedRange) { l.startRound(known, ranges) })
+		l.findUnfinishedRanges(known, func(unfinished []keyspace.Prefix) {
+			l.surveyRanges(known, slices.Concat(conflicting, unfinished), func(ranges []plannedRange) { l.startRound(known, ranges) })
+		})
 	}
 }
 
@@ -167,7 +169,12 @@ func (l *loader) isPlanCurrent(list *ring.ResetList) bool {
 // startRound signs a reset of ranges that follows those of known.
 func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
 	l.reportStep(StepSign, ranges[0].prefix)
-	list, err := known.Append(l.Network.ID, l.RootKey, l.LoaderKey.ID(), joinRanges(ranges), l.Env.WallTime())
+	ranges = joinRanges(ranges)
+	var listed []ring.ResetRange
+	for _, r := range ranges {
+		listed = append(listed, ring.ResetRange{Prefix: r.prefix, Era: r.era})
+	}
+	list, err := known.Append(l.Network.ID, l.RootKey, l.LoaderKey.ID(), listed, l.Env.WallTime())
 	if err == nil {
 		l.plan = plan{requested: l.Prefixes, resets: list, ranges: ranges, proofs: l.plan.proofs}
 		err = l.savePlan()

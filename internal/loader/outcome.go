@@ -78,7 +78,7 @@ func (s supply) String() string {
 // chooseOutcome returns the best outcome of r that the request permits with s. A range that the operator has not
 // named loses nothing.
 func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
-	hasRecords, isNamed := s.level > levelNone || l.isArchived(r), r.prefix.IsCoveredBy(l.Prefixes)
+	hasRecords := s.level > levelNone || l.isArchived(r)
 	var advice string
 	switch {
 	case l.IsNewRing && s.groupSize == 0:
@@ -93,7 +93,7 @@ func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 		return OutcomeSurvivors, nil
 	case s.level == levelMinPromises:
 		advice = membersGoneAdvice
-	case !isNamed:
+	case !l.isNamed(r.prefix):
 		advice = "it would lose writes, and is not among the named ranges " + fmt.Sprint(l.Prefixes)
 	case l.MembersGone && l.AcceptRollback && hasRecords:
 		return OutcomeRollback, nil

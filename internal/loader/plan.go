@@ -3,7 +3,6 @@ package loader
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
@@ -169,16 +168,13 @@ func (l *loader) listDefaultPrefixes(prefix keyspace.Prefix) (prefixes []keyspac
 	return prefixes
 }
 
-// joinRanges returns the shortest form of ranges, since every process keeps the list of resets for ever.
-func joinRanges(ranges []plannedRange) (joined []ring.ResetRange) {
-	prefixesByEra := map[uint16][]keyspace.Prefix{}
+// joinRanges returns the shortest form of disjoint ranges in key order, since every process keeps the list of resets for ever.
+func joinRanges(ranges []plannedRange) (joined []plannedRange) {
 	for _, r := range ranges {
-		prefixesByEra[r.era] = append(prefixesByEra[r.era], r.prefix)
-	}
-	for _, era := range slices.Sorted(maps.Keys(prefixesByEra)) {
-		for _, prefix := range keyspace.Union(prefixesByEra[era]) {
-			joined = append(joined, ring.ResetRange{Prefix: prefix, Era: era})
+		for len(joined) > 0 && joined[len(joined)-1] == (plannedRange{r.prefix.Sibling(), r.era, r.isNewEra}) {
+			joined, r.prefix = joined[:len(joined)-1], r.prefix.Parent()
 		}
+		joined = append(joined, r)
 	}
 	return joined
 }

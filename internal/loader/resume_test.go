@@ -114,6 +114,20 @@ func TestRerunWithOtherRangesNeedsThoseOfTheUnfinishedReset(t *testing.T) {
 	o.RequireAllSaved()
 }
 
+func TestRerunWithoutItsStateFinishesARangeThatTheKilledRunHasAdded(t *testing.T) {
+	for _, step := range []loader.Step{loader.StepSeal, loader.StepCommit} {
+		t.Run(string(step), func(t *testing.T) {
+			o := startOperator(t, 120, 1, shortenHeartbeat)
+			cluster.CrashPeers(o.listMembers(0)[minPromises:])
+			request := loader.Request{Prefixes: upperHalf, MembersGone: true}
+			o.killReset(request, string(step), 0)
+			clear(o.workspace)
+			o.requireReset(request, loader.OutcomeSurvivors, loader.OutcomeComplete)
+			o.RequireAllSaved()
+		})
+	}
+}
+
 func TestRunStopsOnceAnotherOperatorHasResetItsRange(t *testing.T) {
 	first := startOperator(t, 24, 0)
 	request := loader.Request{Prefixes: wholeRing}

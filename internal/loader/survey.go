@@ -93,10 +93,31 @@ func mergeLists(lists []*ring.ResetList) (union *ring.ResetList, conflicting []k
 	return union, conflicting
 }
 
+// findUnfinishedRanges returns the ranges without a serving group that were last reset together with a requested one.
+// A run whose state is lost may have added them, and would otherwise leave them sealed.
+func (l *loader) findUnfinishedRanges(known *ring.ResetList, onDone func([]keyspace.Prefix)) {
+	var others, unfinished []keyspace.Prefix
+	for _, prefix := range l.Prefixes {
+		for _, listed := range cmp.Or(known.FindLatest(prefix), &ring.Reset{}).Ranges {
+			others = append(others, keyspace.Partition(listed.Prefix, l.Prefixes)...)
+		}
+	}
+	others = keyspace.Union(slices.DeleteFunc(others, l.isNamed))
+	visit := func(prefix keyspace.Prefix, route *ring.Proof, onVisited func([]keyspace.Prefix)) env.Cancel {
+		if route == nil || route.Config().IsLoading() {
+			unfinished = append(unfinished, prefix)
+		}
+		return l.Env.After(0, func() { onVisited(nil) })
+	}
+	l.client.Walk(others, surveyWorkerCount, visit, func() { onDone(unfinished) })
+}
+
+func (l *loader) isNamed(prefix keyspace.Prefix) bool { return prefix.IsCoveredBy(l.Prefixes) }
+
 // surveyRanges passes the ranges of the first round to onDone, if each has a permitted source: the whole groups of
-// the requested and the conflicting prefixes, and the stalled ranges before them.
-func (l *loader) surveyRanges(known *ring.ResetList, conflicting []keyspace.Prefix, onDone func([]plannedRange)) {
-	l.pollGroups(slices.Concat(l.Prefixes, conflicting), func(polled []surveyed) {
+// the requested and the added prefixes, and the stalled ranges before them.
+func (l *loader) surveyRanges(known *ring.ResetList, added []keyspace.Prefix, onDone func([]plannedRange)) {
+	l.pollGroups(slices.Concat(l.Prefixes, added), func(polled []surveyed) {
 		var ranges []plannedRange
 		var errs []error
 		for _, s := range polled {
