@@ -5,8 +5,8 @@
 // keep them until the new group serves. Without the saved state, a later run signs another reset and finds those members again.
 //
 // A run has one round for each reset. A second follows if the sealed members show that a range is wider or in a later
-// era than planned, if a new group fails, and to discard records. So an era ends only after the sealed members have
-// had their whole time to answer.
+// era than planned, if a new group fails or a neighbour stalls, and to discard records.
+// So an era ends only after the sealed members have had their whole time to answer.
 package loader
 
 import (
@@ -240,15 +240,23 @@ func (l *loader) loadGroups() {
 	runConcurrently(l.plan.ranges, l.startTransfer, l.finishRound)
 }
 
+// finishRound looks for stalled neighbours again, because one may have stalled since the survey.
 func (l *loader) finishRound() {
-	switch {
-	case len(l.errs) > 0 || len(l.nextRanges) == 0:
+	if len(l.errs) > 0 {
 		l.finish(errors.Join(l.errs...))
-	case l.roundCount == maxRoundCount:
-		l.finish(fmt.Errorf("%w: range %s has no new group after %d resets", ErrUnavailable, l.nextRanges[0].prefix, l.roundCount))
-	default:
-		l.startRound(l.Network.Resets, removeCoveredRanges(l.nextRanges))
+		return
 	}
+	l.addStalledRanges(l.Network.Resets, removeCoveredRanges(l.nextRanges), func(ranges []plannedRange, stalled []Result) {
+		switch {
+		case len(ranges) == 0:
+			l.results = append(l.results, stalled...)
+			l.finish(nil)
+		case l.roundCount == maxRoundCount:
+			l.finish(fmt.Errorf("%w: range %s has no new group after %d resets", ErrUnavailable, ranges[0].prefix, l.roundCount))
+		default:
+			l.startRound(l.Network.Resets, ranges)
+		}
+	})
 }
 
 func (l *loader) finish(err error) {

@@ -128,6 +128,17 @@ func TestRerunWithoutItsStateFinishesARangeThatTheKilledRunHasAdded(t *testing.T
 	}
 }
 
+func TestRerunFindsSealedGroupsThatNeitherItNorTheSupervisorRemembers(t *testing.T) {
+	o := startOperator(t, 24, 2)
+	request := loader.Request{Prefixes: wholeRing, MembersGone: true, DiscardRecords: true}
+	o.killReset(request, string(loader.StepExport), 0)
+	o.RunFor(10 * time.Second)
+	clear(o.workspace)
+	o.RestoreSupervisor(store.Snapshot{})
+	o.requireReset(request, slices.Repeat([]loader.Outcome{loader.OutcomeComplete}, 4)...)
+	o.RequireAllSaved()
+}
+
 func TestRunStopsOnceAnotherOperatorHasResetItsRange(t *testing.T) {
 	first := startOperator(t, 24, 0)
 	request := loader.Request{Prefixes: wholeRing}

@@ -36,7 +36,7 @@ func TestServingRangeLosesNothingWhateverTheFlagsPermit(t *testing.T) {
 	require.Less(t, o.Now()-startedAt, o.Parameters.Timing.GetFenceWait(), "a quorum needs no fence")
 	o.RequireAllSaved()
 	o.WaitUntilHealthy(time.Minute)
-	require.Equal(t, other.Ref, o.FindHealthyGroup(prefix.Sibling()).Ref)
+	require.Equal(t, other.Generation, o.FindHealthyGroup(prefix.Sibling()).Generation)
 	for _, member := range o.ListMembers(o.FindHealthyGroup(prefix)) {
 		_, hasFence := member.Groups.Store().Lookup(fence.Key())
 		require.True(t, hasFence)
@@ -135,12 +135,15 @@ func TestRangeThatIsNotNamedLosesNothing(t *testing.T) {
 
 func TestStalledRangeBeforeAResetIsAddedUnlessItWouldLoseWrites(t *testing.T) {
 	for survivorCount, expected := range map[int]loader.Outcome{minPromises: loader.OutcomeSurvivors, 1: loader.OutcomeStalled} {
-		t.Run(fmt.Sprint(survivorCount), func(t *testing.T) {
-			o := startOperator(t, 120, 1, shortenHeartbeat)
-			cluster.CrashPeers(o.listMembers(0)[survivorCount:])
-			request := loader.Request{Prefixes: upperHalf, MembersGone: true, AcceptRollback: true}
-			o.requireReset(request, expected, loader.OutcomeComplete)
-		})
+		for _, step := range []loader.Step{loader.StepSurvey, loader.StepCommit} {
+			t.Run(fmt.Sprint(survivorCount, " while ", step), func(t *testing.T) {
+				o := startOperator(t, 120, 1, shortenHeartbeat)
+				missing := o.listMembers(0)[survivorCount:]
+				o.runAtStep(step, func() { cluster.CrashPeers(missing) })
+				request := loader.Request{Prefixes: upperHalf, MembersGone: true, AcceptRollback: true}
+				o.requireReset(request, expected, loader.OutcomeComplete)
+			})
+		}
 	}
 }
 

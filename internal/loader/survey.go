@@ -30,6 +30,8 @@ type surveyed struct {
 	route *ring.Proof
 	// answerCount members run, and servingCount of them vote on reads without requesting a recovery.
 	answerCount, servingCount int
+	// advancedCount of them do so in a successor.
+	advancedCount int
 }
 
 // fetchResets loads the plan, and merges its list of resets with those of the supervisor, the bootstrap peers and some
@@ -129,14 +131,14 @@ func (l *loader) surveyRanges(known *ring.ResetList, added []keyspace.Prefix, on
 			l.finish(err)
 			return
 		}
-		l.addStalledRanges(known, removeCoveredRanges(ranges), onDone)
+		l.addStalledRanges(known, removeCoveredRanges(ranges), func(extended []plannedRange, _ []Result) { onDone(extended) })
 	})
 }
 
 // pollGroups asks the members of each group that overlaps prefixes.
 func (l *loader) pollGroups(prefixes []keyspace.Prefix, onDone func([]surveyed)) {
 	var polled []surveyed
-	l.client.Walk(keyspace.Union(prefixes), surveyWorkerCount, func(prefix keyspace.Prefix, route *ring.Proof, onVisited func([]keyspace.Prefix)) env.Cancel {
+	visit := func(prefix keyspace.Prefix, route *ring.Proof, onVisited func([]keyspace.Prefix)) env.Cancel {
 		s := surveyed{prefix: prefix, route: route}
 		finish := func() {
 			polled = append(polled, s)
@@ -145,26 +147,38 @@ func (l *loader) pollGroups(prefixes []keyspace.Prefix, onDone func([]surveyed))
 		if route == nil {
 			return l.Env.After(0, finish)
 		}
-		config := route.Config()
-		s.prefix = config.Prefix
+		s.prefix = route.Config().Prefix
 		l.plan.addProofs([]*ring.Proof{route})
-		remainingCount, probe := config.Size(), &message.VoteProbe{Ref: config.Ref}
-		for slot := range config.Members {
-			rpc.Call(l.Node.Transport, config.Contact(slot), probe, rpc.CallOptions{Timeout: pollTimeout}, func(reply *message.VoteProbeReply, err error) {
-				if err == nil {
-					s.answerCount++
-				}
-				if err == nil && (reply.CanRead || reply.VotesPartially) && !reply.IsStalled {
-					s.servingCount++
-				}
-				remainingCount--
-				if remainingCount == 0 {
-					finish()
-				}
-			})
-		}
+		l.pollMembers(&s, finish)
 		return func() {}
-	}, func() { onDone(polled) })
+	}
+	l.client.Walk(keyspace.Union(prefixes), surveyWorkerCount, visit, func() { onDone(polled) })
+}
+
+func (l *loader) pollMembers(s *surveyed, onDone func()) {
+	config := s.route.Config()
+	remainingCount, probe, options := config.Size(), &message.VoteProbe{Ref: config.Ref}, rpc.CallOptions{Timeout: pollTimeout}
+	for slot := range config.Members {
+		rpc.Call(l.Node.Transport, config.Contact(slot), probe, options, func(reply *message.VoteProbeReply, err error) {
+			if err == nil {
+				s.addReply(reply)
+			}
+			remainingCount--
+			if remainingCount == 0 {
+				onDone()
+			}
+		})
+	}
+}
+
+func (s *surveyed) addReply(reply *message.VoteProbeReply) {
+	s.answerCount++
+	if (reply.CanRead || reply.VotesPartially) && !reply.IsStalled {
+		s.servingCount++
+	}
+	if reply.HasNewerConfig {
+		s.advancedCount++
+	}
 }
 
 // planRanges cuts s where its era changes, and checks that each part has a permitted source.
@@ -199,9 +213,9 @@ func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []planned
 	return ranges, err
 }
 
-// addStalledRanges adds each stalled range whose arbiter is among ranges, since nobody could order its recovery after
-// the reset. It only reports one that would lose writes.
-func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, onDone func([]plannedRange)) {
+// addStalledRanges adds each stalled range whose arbiter is among ranges or has been reset, since nobody could order its
+// recovery. It passes those that would lose writes to onDone as results.
+func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, onDone func([]plannedRange, []Result)) {
 	var prefixes, preceding []keyspace.Prefix
 	for _, r := range ranges {
 		prefixes = append(prefixes, r.prefix)
@@ -210,37 +224,38 @@ func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, 
 		prefixes = append(prefixes, result.Prefix)
 	}
 	prefixes = keyspace.Union(prefixes)
-	for _, r := range ranges {
-		previous := keyspace.Prefix{Bits: r.prefix.Bits - 1, Length: keyspace.MaxPrefixLength}.Truncate(ring.MaxDepth)
+	for _, prefix := range prefixes {
+		previous := keyspace.Prefix{Bits: prefix.Bits - 1, Length: keyspace.MaxPrefixLength}.Truncate(ring.MaxDepth)
 		if !previous.IsCoveredBy(prefixes) {
 			preceding = append(preceding, previous)
 		}
 	}
-	if len(preceding) == 0 {
-		onDone(ranges)
-		return
-	}
 	l.pollGroups(preceding, func(polled []surveyed) {
 		extended := slices.Clone(ranges)
-		for _, s := range polled {
-			if s.route == nil || s.route.Config().IsLoading() || s.servingCount >= s.route.Config().Quorum() {
-				continue
-			}
+		var stalled []Result
+		for _, s := range slices.DeleteFunc(polled, func(s surveyed) bool { return !s.isStalled() }) {
 			planned, err := l.planRanges(known, s)
 			if err == nil {
 				extended = append(extended, planned...)
 				continue
 			}
-			config := s.route.Config()
-			l.results = append(l.results, Result{
-				Prefix: s.prefix, Era: config.Era, Outcome: OutcomeStalled,
-				MemberCount: uint8(s.answerCount), GroupSize: uint8(config.Size()),
+			stalled = append(stalled, Result{
+				Prefix: s.prefix, Era: s.route.Config().Era, Outcome: OutcomeStalled,
+				MemberCount: uint8(s.answerCount), GroupSize: uint8(s.route.Config().Size()),
 			})
 		}
 		if len(extended) == len(ranges) {
-			onDone(ranges)
+			onDone(ranges, stalled)
 			return
 		}
 		l.addStalledRanges(known, removeCoveredRanges(extended), onDone)
 	})
+}
+
+func (s *surveyed) isStalled() bool {
+	if s.route == nil {
+		return false
+	}
+	config := s.route.Config()
+	return !config.IsLoading() && s.servingCount < config.Quorum() && s.advancedCount <= config.FaultLimit()
 }

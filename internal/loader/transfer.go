@@ -95,19 +95,40 @@ func (t *transfer) sealSources() {
 	t.driver.Seal(t.prefix, t.plan.listProofs(t.prefix), func(sources reset.Sources) {
 		t.sources = sources
 		t.plan.addProofs(sources.Proofs)
-		required, err := plannedRange{prefix: sources.RequiredPrefix, era: t.era}, t.driver.CheckCurrent(t.prefix)
-		for _, source := range sources.Groups {
-			required.era = max(required.era, source.Config.Era)
-		}
-		switch {
-		case err != nil:
-			t.finishWithError(err)
-		case required.era > t.era || !t.Network.Resets.FindLatest(t.prefix).Covers(required.prefix):
-			t.finishWithNextRound(required)
-		default:
-			t.reportStep(StepExport, t.prefix)
-			t.readSources(sources.Groups, isLastAttempt)
-		}
+		t.reviewSources(isLastAttempt)
+	})
+}
+
+// reviewSources starts the export, unless the sources show that the plan needs another range or era.
+func (t *transfer) reviewSources(isLastAttempt bool) {
+	required, err := plannedRange{prefix: t.sources.RequiredPrefix, era: t.era}, t.driver.CheckCurrent(t.prefix)
+	hasManyGroups := false
+	for _, source := range t.sources.Groups {
+		required.era = max(required.era, source.Config.Era)
+		hasManyGroups = hasManyGroups || source.Config.Prefix.Length > t.prefix.Length+1
+	}
+	switch {
+	case err != nil:
+		t.finishWithError(err)
+	case hasManyGroups && !t.sources.IsComplete && !isLastAttempt:
+		t.waitForMembers()
+	case hasManyGroups || required.era > t.era || !t.Network.Resets.FindLatest(t.prefix).Covers(required.prefix):
+		t.finishWithNextRound(required)
+	default:
+		t.reportStep(StepExport, t.prefix)
+		t.readSources(t.sources.Groups, isLastAttempt)
+	}
+}
+
+// waitForMembers asks the supervisor again before the next attempt. One that has lost its store learns of the sealed
+// groups only as their members register.
+func (t *transfer) waitForMembers() {
+	t.reportStep(StepWait, t.prefix)
+	t.Env.After(retryInterval, func() {
+		t.driver.Publish(t.prefix, func(sealed []*ring.Proof, _ error) {
+			t.plan.addProofs(sealed)
+			t.sealSources()
+		})
 	})
 }
 
@@ -151,8 +172,7 @@ func (t *transfer) reviewSupply(isLastAttempt bool) {
 	t.outcome, err = t.chooseOutcome(t.plannedRange, t.supply)
 	switch {
 	case t.supply.level < levelQuorum && !isLastAttempt:
-		t.reportStep(StepWait, t.prefix)
-		t.Env.After(retryInterval, t.sealSources)
+		t.waitForMembers()
 	case err != nil:
 		t.finishWithError(fmt.Errorf("%w; %s", err, sealedNote))
 	case t.outcome != OutcomeDiscarded || t.isNewEra:
