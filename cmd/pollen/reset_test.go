@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/loader"
 	"pollen.example/pollen/internal/testnet/freeport"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const (
@@ -130,6 +131,7 @@ func (n *processNetwork) killResetAt(step loader.Step) bool {
 }
 
 func TestResetThatIsKilledAtEachStepLosesNoWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for _, losesState := range []bool{false, true} {
 		t.Run(fmt.Sprint("state lost: ", losesState), func(t *testing.T) {
 			n, killCount := startProcessNetwork(t), 0
@@ -156,6 +158,7 @@ func TestResetThatIsKilledAtEachStepLosesNoWrite(t *testing.T) {
 }
 
 func TestWholeNetworkMovesToCopiedDirectories(t *testing.T) {
+	slowtest.Skip(t)
 	n := startProcessNetwork(t)
 	n.writeDuring(func() { time.Sleep(time.Second) })
 	n.killDaemons()
@@ -166,6 +169,7 @@ func TestWholeNetworkMovesToCopiedDirectories(t *testing.T) {
 }
 
 func TestWholeNetworkIsRestoredFromAnArchiveAndTheKeys(t *testing.T) {
+	slowtest.Skip(t)
 	n := startProcessNetwork(t)
 	n.writeDuring(func() { time.Sleep(time.Second) })
 	n.run(0, "export", "backup")
@@ -189,6 +193,7 @@ func (n *processNetwork) restoreArchive() {
 }
 
 func TestResetWithInvalidInputSignsNothing(t *testing.T) {
+	slowtest.Skip(t)
 	n := startProcessNetwork(t)
 	n.run(0, "export", "backup")
 	n.run(0, "keygen", "--key=other.key")

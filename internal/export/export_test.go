@@ -23,6 +23,7 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -137,6 +138,7 @@ func TestExportReadsEveryRangeAndEveryKindOfEntry(t *testing.T) {
 
 // Each hidden record is on the fewest honest members that a saved write can be on.
 func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
+	slowtest.Skip(t)
 	const groupSize, colluderCount, storedCount, injectedCount, valueSize = 64, 21, 500, 1024, 1000
 	colluders := map[int]*adversary.Colluder{}
 	c := cluster.New(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, AdjustTiming: []func(*ring.Timing){cluster.DisableRotation}})
@@ -190,6 +192,7 @@ func TestExportRefusesAnErasedValueThatHasNotExpiredAndAFutureEra(t *testing.T) 
 }
 
 func TestExportFollowsHandoffsAndASplit(t *testing.T) {
+	slowtest.Skip(t)
 	c := cluster.Start(t, cluster.Options{PeerCount: 7, GroupSize: 7, AdjustTiming: []func(*ring.Timing){cluster.ShortenLists}})
 	c.StoreRecords(c.Peers, 100, 100)
 	first, r := c.ListHealthyGroups()[0], newResult()

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -27,6 +28,7 @@ func (o *operator) restoreSupervisorFromCopy() {
 }
 
 func TestWholeNetworkMovesToCopiesOfItsDirectoriesTwice(t *testing.T) {
+	slowtest.Skip(t)
 	o := startOperator(t, 24, 1, shortenHeartbeat, shortenLease)
 	for _, runTimeBeforeExport := range []time.Duration{0, 20 * time.Minute} {
 		copyDisks(o.Peers)
@@ -51,6 +53,7 @@ func TestWholeNetworkMovesToCopiesOfItsDirectoriesTwice(t *testing.T) {
 }
 
 func TestWholeNetworkIsRestoredFromAnArchiveAndTheKeys(t *testing.T) {
+	slowtest.Skip(t)
 	o := startOperator(t, 24, 2, shortenHeartbeat)
 	o.StoreRecords(o.Peers, 600, 100)
 	source := o.exportNetwork()

@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -42,6 +43,7 @@ func (o *operator) killReset(request loader.Request, event string, delay time.Du
 }
 
 func TestResetOfAServingRingThatIsKilledAtEachStepLosesNothing(t *testing.T) {
+	slowtest.Skip(t)
 	for name, loseState := range map[string]func(*operator){
 		"state kept":          func(*operator) {},
 		"state lost":          func(o *operator) { clear(o.workspace) },
@@ -115,6 +117,7 @@ func TestRerunWithOtherRangesNeedsThoseOfTheUnfinishedReset(t *testing.T) {
 }
 
 func TestRerunWithoutItsStateFinishesARangeThatTheKilledRunHasAdded(t *testing.T) {
+	slowtest.Skip(t)
 	for _, step := range []loader.Step{loader.StepSeal, loader.StepCommit} {
 		t.Run(string(step), func(t *testing.T) {
 			o := startOperator(t, 120, 1, shortenHeartbeat)
@@ -181,6 +184,7 @@ func TestNewGroupThatFailsIsReplacedByAFurtherReset(t *testing.T) {
 
 // Lists end terms every 20 s, and the ring splits, so the resets meet handoffs at every stage.
 func TestResetsBesideHandoffsAndSplitsLoseNothing(t *testing.T) {
+	slowtest.Skip(t)
 	o := startOperator(t, groupSize, 0, cluster.ShortenLists)
 	o.AddPeers(40)
 	writes := o.startWorkload(3 * time.Second)

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestServingRangeLosesNothingWhateverTheFlagsPermit(t *testing.T) {
@@ -40,6 +41,35 @@ func TestServingRangeLosesNothingWhateverTheFlagsPermit(t *testing.T) {
 	for _, member := range o.ListMembers(o.FindHealthyGroup(prefix)) {
 		_, hasFence := member.Groups.Store().Lookup(fence.Key())
 		require.True(t, hasFence)
+	}
+}
+
+// A put with a fast clock has prepared, and has failed. Its record arrives after the reset and after a later put.
+func TestFailedWriteFromBeforeAResetReplacesNoLaterWrite(t *testing.T) {
+	for name, fromArchive := range map[string]bool{"sealed members": false, "archive": true} {
+		t.Run(name, func(t *testing.T) {
+			o := startOperator(t, 40, 0, shortenHeartbeat)
+			failed, err := record.Sign(record.Record{Name: "contested", Sequence: 1 << 51}, o.Parameters.ID, cluster.OwnerKey)
+			require.NoError(t, err)
+			promise, err := failed.BuildPromise(o.Parameters.ID, record.RolePromise, 0)
+			require.NoError(t, err)
+			putAtMembers := func(r *record.Record) {
+				for _, member := range o.listMembers(0) {
+					_, err := member.Groups.Store().Put(r)
+					require.NoError(t, err)
+				}
+			}
+			putAtMembers(promise)
+			request := loader.Request{Prefixes: wholeRing}
+			if fromArchive {
+				request = buildRestore(o.exportNetwork())
+				cluster.CrashPeers(o.listMembers(0))
+			}
+			require.NoError(t, o.runReset(request))
+			require.NoError(t, o.Put(failed.Name))
+			putAtMembers(failed)
+			o.requireValues([]string{failed.Name}, o.Saved[failed.Name])
+		})
 	}
 }
 
@@ -134,6 +164,7 @@ func TestRangeThatIsNotNamedLosesNothing(t *testing.T) {
 }
 
 func TestStalledRangeBeforeAResetIsAddedUnlessItWouldLoseWrites(t *testing.T) {
+	slowtest.Skip(t)
 	for survivorCount, expected := range map[int]loader.Outcome{minPromises: loader.OutcomeSurvivors, 1: loader.OutcomeStalled} {
 		for _, step := range []loader.Step{loader.StepSurvey, loader.StepCommit} {
 			t.Run(fmt.Sprint(survivorCount, " while ", step), func(t *testing.T) {
@@ -158,6 +189,7 @@ func TestNothingIsSignedWithoutTheSupervisor(t *testing.T) {
 }
 
 func TestGroupThatRunsBrieflyDuringADiscardSavesNoLostWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for _, returnOffset := range []time.Duration{47 * time.Second, 50 * time.Second, 53 * time.Second, 345 * time.Second} {
 		// The shorter times let the members learn of the reset, but not supply their records.
 		for _, runTime := range []time.Duration{time.Millisecond, 250 * time.Millisecond, 2 * time.Second} {
