@@ -31,6 +31,10 @@ var (
 	ErrUnknownRange = coordinator.ErrUnknownRange
 	// ErrNotStalled means that too few members of the group request a recovery.
 	ErrNotStalled = coordinator.ErrNotStalled
+	// ErrArbiterUnavailable means that the next range, which orders the recoveries of this one, must be repaired first.
+	ErrArbiterUnavailable = coordinator.ErrArbiterUnavailable
+	// ErrNoOrderer means that the party which may order the recovery has lost its state, so the range needs a reset.
+	ErrNoOrderer = coordinator.ErrNoOrderer
 	// ErrPromiseCount means that a number of promises is outside the limits for the group.
 	ErrPromiseCount = coordinator.ErrPromiseCount
 )

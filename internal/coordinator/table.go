@@ -28,7 +28,7 @@ type group struct {
 
 	listing
 	load
-	arbitration
+	orderRequests
 	durability
 }
 

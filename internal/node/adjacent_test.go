@@ -131,3 +131,21 @@ func TestArbiterGivesNoSecondEarlyOrderForARival(t *testing.T) {
 	r.second.Permit = ring.SignPermit(n.SupervisorKey, r.second.Config, 0)
 	require.Equal(t, []ring.Hash{recovered[0].Hash()}, r.requestOrder(r.second, 5*time.Minute))
 }
+
+func TestRingOfEightGroupsThatAllStallIsRecoveredWithinTwoMinutes(t *testing.T) {
+	slowtest.Skip(t)
+	n, _ := startDisjointGroups(t, 3)
+	n.AddPeers(40)
+	n.RestartSupervisor()
+	n.RunFor(20 * time.Minute)
+	configs := n.WaitUntilHealthy(time.Minute)
+	for _, config := range configs {
+		n.crashDownTo(config, config.Majority(), configs)
+	}
+	deadline := n.Now() + 2*time.Minute
+	for _, config := range configs {
+		n.WaitUntil(deadline-n.Now(), func() bool { return hasRecovered(n.Peers, config) })
+	}
+	n.WaitUntilHealthy(5 * time.Minute)
+	n.ServeFor(time.Second)
+}

@@ -10,9 +10,9 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// arbitration is the supervisor's state as the orderer of one group.
+// orderRequests is the supervisor's state as the orderer of one group.
 // docs/membership.md explains recovery.
-type arbitration struct {
+type orderRequests struct {
 	// pendingRequest is the best verified request while the probes for it run, or nil.
 	pendingRequest *ring.RecoveryRequest
 	// Requests have arrived without a long gap from firstRequestAt to lastRequestAt.
@@ -62,12 +62,12 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 		return
 	}
 	members, slots := s.probeMembers(stalled), s.probeRing()
-	s.env.After(probeTimeout, func() { s.arbitrate(g, members, slots) })
+	s.env.After(probeTimeout, func() { s.reviewRequest(g, members, slots) })
 }
 
-// arbitrate orders the pending request of g, unless the supervisor may be on the smaller side of a partition.
+// reviewRequest orders the pending request of g, unless the supervisor may be on the smaller side of a partition.
 // The probes are those of g and of the whole ring.
-func (s *Supervisor) arbitrate(g *group, members, slots *probe) {
+func (s *Supervisor) reviewRequest(g *group, members, slots *probe) {
 	request := g.pendingRequest
 	if g.pendingRequest = nil; env.IsRecent(g.recoveryOrderedAt, s.env.Now(), probeTimeout) {
 		// The operator has begun an order during the probes.
