@@ -14,12 +14,13 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // startLargeRing returns a supervisor with 2^depth groups, whose members each hold a lease and one slot.
 func startLargeRing(t *testing.T, depth uint8) (*virtual.Network, *Supervisor) {
-	clock, key := virtual.New(1), identity.NewKey(identity.Seed{1})
+	clock, key := virtual.New(testseed.Get(t, 1)), identity.NewKey(identity.Seed{1})
 	host := clock.AddHost("supervisor", virtual.MakeAddress(0))
 	state, err := store.Open(store.NewMemoryDisk(host))
 	require.NoError(t, err)

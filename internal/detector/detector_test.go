@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -41,8 +42,8 @@ type member struct {
 	pingCount, noticeCount int
 }
 
-func startMember() *member {
-	m := &member{Network: virtual.New(1), config: &ring.Config{}}
+func startMember(t *testing.T) *member {
+	m := &member{Network: virtual.New(testseed.Get(t, 1)), config: &ring.Config{}}
 	for slot := range ring.MaxGroupSize {
 		m.config.Members = append(m.config.Members, ring.Member{ID: identity.ID{byte(slot)}, Address: virtual.MakeAddress(slot)})
 	}
@@ -92,7 +93,7 @@ func (m *member) collectSuspects(duration time.Duration) (suspects ring.Slots) {
 
 func TestNoticeOfAMassFailureCostsOneProbeForEachVictim(t *testing.T) {
 	const failed ring.Slots = 0x1111_1111_1111_1111
-	m := startMember()
+	m := startMember(t)
 	m.setReplyDelay(failed, noReply)
 	m.watcher.HandleNotice(failed)
 	require.Equal(t, failed, m.collectSuspects(probeTimeout*3/2))
@@ -101,7 +102,7 @@ func TestNoticeOfAMassFailureCostsOneProbeForEachVictim(t *testing.T) {
 }
 
 func TestFailureOfAllMonitorsIsFoundFromOneFailedCall(t *testing.T) {
-	m := startMember()
+	m := startMember(t)
 	m.setReplyDelay(m.config.Monitors(), noReply)
 	m.detector.Probe(m.config.Contact(0))
 	require.Equal(t, m.config.Monitors(), m.collectSuspects(2*probeTimeout))
@@ -110,7 +111,7 @@ func TestFailureOfAllMonitorsIsFoundFromOneFailedCall(t *testing.T) {
 
 func TestFalseClaimsAndLateAnswersCauseFewProbes(t *testing.T) {
 	const heartbeatCount = 30
-	m := startMember()
+	m := startMember(t)
 	m.accused = m.config.AllSlots()
 	m.setReplyDelay(1<<m.config.FaultLimit()-1, probeTimeout/2)
 	for range heartbeatCount * heartbeat / time.Second {
@@ -126,7 +127,7 @@ func TestSlowMemberIsNoSuspect(t *testing.T) {
 		"all others are slow too":  func(m *member) { m.setReplyDelay(m.config.AllSlots(), 8*time.Second) },
 		"the load signal is high":  func(m *member) { m.loadDelay, m.sending, m.replyDelays[0] = 400*time.Millisecond, 1, 34*time.Second },
 	} {
-		m := startMember()
+		m := startMember(t)
 		m.accused, m.replyDelays[0] = 1, 8*time.Second
 		prepare(m)
 		require.Zero(t, m.collectSuspects(5*time.Minute), name)
@@ -135,7 +136,7 @@ func TestSlowMemberIsNoSuspect(t *testing.T) {
 }
 
 func TestMemberThatSendsAndNeverAnswersStaysASuspect(t *testing.T) {
-	m := startMember()
+	m := startMember(t)
 	m.accused, m.sending, m.replyDelays[0] = 1, 1, noReply
 	m.RunFor(4 * probeTimeout)
 	require.False(t, m.RunUntil(time.Minute, func() bool { return m.detector.ListSuspects(m.config) != 1 }))
@@ -146,7 +147,7 @@ func TestMemberThatSendsAndNeverAnswersStaysASuspect(t *testing.T) {
 
 func TestSuspectThatCompletesABatchStartsAProbeOfAllMembers(t *testing.T) {
 	const earlier, simultaneous ring.Slots = 0b0111 << 32, 0b11 << 40
-	m := startMember()
+	m := startMember(t)
 	for slot := range earlier.All() {
 		m.replyDelays[slot] = noReply
 		m.detector.Probe(m.config.Contact(slot))
@@ -163,7 +164,7 @@ func TestSuspectThatCompletesABatchStartsAProbeOfAllMembers(t *testing.T) {
 
 // The other members answer at once, so the peak only delays the suspicion while it lasts.
 func TestProbeThatStartsAtAPeakOfTheLoadEndsAfterIt(t *testing.T) {
-	m := startMember()
+	m := startMember(t)
 	m.loadDelay, m.replyDelays[0] = time.Second, noReply
 	m.detector.Probe(m.config.Contact(0))
 	require.Zero(t, m.collectSuspects(2*probeTimeout))

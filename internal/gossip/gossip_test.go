@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -39,8 +40,8 @@ type member struct {
 	channel *gossip.Channel
 }
 
-func newGroup(size int, epoch uint64) *group {
-	g := &group{Network: virtual.New(epoch), config: &ring.Config{Ref: ring.Ref{Epoch: epoch}}}
+func newGroup(t *testing.T, size int, epoch uint64) *group {
+	g := &group{Network: virtual.New(testseed.Get(t, epoch)), config: &ring.Config{Ref: ring.Ref{Epoch: epoch}}}
 	for slot := range size {
 		m := &member{group: g, slot: slot, key: identity.NewKey(identity.Seed{byte(slot)})}
 		g.members, g.config.Members = append(g.members, m), append(g.config.Members, ring.Member{ID: m.Self(), Address: virtual.MakeAddress(slot)})
@@ -114,7 +115,7 @@ func (g *group) publish(t *testing.T, claim ring.Claim, timeout time.Duration) {
 func TestQuorumReachesEveryMemberInThreeHopsWithLinearMessages(t *testing.T) {
 	for _, size := range []int{1, 2, 4, 16, ring.MaxGroupSize} {
 		for _, kind := range []ring.ClaimKind{ring.ClaimRound, ring.ClaimPrevote, ring.ClaimPrecommit, ring.ClaimPromise} {
-			g := newGroup(size, 1)
+			g := newGroup(t, size, 1)
 			g.publish(t, ring.Claim{Kind: kind, Round: 2}, 3*hopDelay+time.Millisecond)
 			require.LessOrEqual(t, g.messageCount, 9*size, "kind %d", kind)
 		}
@@ -124,7 +125,7 @@ func TestQuorumReachesEveryMemberInThreeHopsWithLinearMessages(t *testing.T) {
 func TestSilentMonitorsCauseNoExchangeOfAllWithAll(t *testing.T) {
 	for epoch := range uint64(4) {
 		for _, kind := range []ring.ClaimKind{ring.ClaimRound, ring.ClaimPrecommit} {
-			g := newGroup(ring.MaxGroupSize, epoch)
+			g := newGroup(t, ring.MaxGroupSize, epoch)
 			g.silent = g.config.Monitors().With(ring.MaxGroupSize - 1)
 			require.Equal(t, g.config.FaultLimit(), g.silent.Count())
 			g.publish(t, ring.Claim{Kind: kind, Round: 2}, 5*time.Second)
@@ -136,14 +137,14 @@ func TestSilentMonitorsCauseNoExchangeOfAllWithAll(t *testing.T) {
 func TestSilentDistributorsCauseNoRetry(t *testing.T) {
 	for epoch := range uint64(8) {
 		// One of the two collectors is always left.
-		g := newGroup(16, epoch)
+		g := newGroup(t, 16, epoch)
 		g.silent = 1
 		g.publish(t, ring.Claim{Kind: ring.ClaimPrevote, Round: 1}, 3*hopDelay+time.Millisecond)
 	}
 }
 
 func TestCertificateCountsAlthoughASignerSentAnotherStatementFirst(t *testing.T) {
-	g := newGroup(4, 1)
+	g := newGroup(t, 4, 1)
 	claim := ring.Claim{Kind: ring.ClaimPrevote, Round: 1}
 	var collector, receiver gossip.Pool
 	for _, m := range g.members[:3] {
@@ -155,7 +156,7 @@ func TestCertificateCountsAlthoughASignerSentAnotherStatementFirst(t *testing.T)
 }
 
 func TestInvalidCertificateAddsNothing(t *testing.T) {
-	g := newGroup(4, 1)
+	g := newGroup(t, 4, 1)
 	certify := func(claim ring.Claim, signerCount int) *ring.Certificate {
 		var pool gossip.Pool
 		for _, m := range g.members {
@@ -178,7 +179,7 @@ func TestInvalidCertificateAddsNothing(t *testing.T) {
 }
 
 func TestOneSignerCannotKeepTheGroupForwarding(t *testing.T) {
-	g := newGroup(16, 1)
+	g := newGroup(t, 16, 1)
 	for round := range uint64(40) {
 		g.messageCount = 0
 		g.members[0].sendToAll(ring.Claim{Kind: ring.ClaimRound, Round: round})

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -51,7 +52,7 @@ func (emptyRouter) Resolve(keyspace.Key, bool, func(*ring.Proof, error)) env.Can
 func deriveSlotKey(slot int) *identity.Key { return identity.NewKey(identity.Seed{byte(slot)}) }
 
 func newIsolatedMember(t *testing.T) *isolatedMember {
-	i := &isolatedMember{t: t, network: virtual.New(1), config: &ring.Config{}, sent: map[ring.ClaimKind]ring.Claim{}}
+	i := &isolatedMember{t: t, network: virtual.New(testseed.Get(t, 1)), config: &ring.Config{}, sent: map[ring.ClaimKind]ring.Claim{}}
 	for slot := range 4 {
 		i.config.Members = append(i.config.Members, ring.Member{ID: deriveSlotKey(slot).ID(), Address: virtual.MakeAddress(slot)})
 	}

@@ -72,10 +72,13 @@ func TestReaderWithAFullCacheReadsAKeyWhoseVersionWasLost(t *testing.T) {
 	reader, unsynced := loseVersionAfterRead(c, func(reader *static.Peer, _ []*static.Peer) { fillRecordCache(c, reader) })
 	result := c.Get(reader, unsynced.Key())
 	require.Contains(t, []*record.Record{nil, unsynced}, result.Record)
-	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, result.Err) })
-	saved := c.Put(reader, record.Record{Name: "presence"})
-	require.Greater(t, saved.Sequence, unsynced.Sequence)
-	c.RequireRecord(reader, saved)
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) {
+		require.NoError(t, result.Err)
+	}, func() {
+		saved := c.Put(reader, record.Record{Name: "presence"})
+		require.Greater(t, saved.Sequence, unsynced.Sequence)
+		c.RequireRecord(reader, saved)
+	})
 }
 
 func TestReadAndWatchSayThatTheirVersionWasLost(t *testing.T) {

@@ -17,7 +17,7 @@ func (p *testPeer) pingWithEphemeralKey(to ring.Contact) {
 }
 
 func TestMappingsOfTheEphemeralKeyOfThePreviousRunAreNotEvidence(t *testing.T) {
-	n := newTestNetwork(1, 24)
+	n := newTestNetwork(t, 1, 24)
 	p := n.addEndpoint(link.PortRestricted)
 	for _, seedPeer := range n.seedPeers {
 		p.pingWithEphemeralKey(seedPeer)
@@ -30,7 +30,7 @@ func TestMappingsOfTheEphemeralKeyOfThePreviousRunAreNotEvidence(t *testing.T) {
 
 // The peer has sent to another key at each dialer's address, such as the ephemeral one of a previous run.
 func TestMappingsToOtherKeysOfDialersAreNotEvidence(t *testing.T) {
-	n := newTestNetwork(1, 24)
+	n := newTestNetwork(t, 1, 24)
 	p := n.addEndpoint(link.PortRestricted)
 	otherID := n.addEndpoint(link.Public).endpoint.Self()
 	for _, seedPeer := range n.seedPeers {

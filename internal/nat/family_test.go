@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -29,7 +30,7 @@ func convertFamily(address netip.AddrPort) netip.AddrPort {
 
 // detectAmongDualStackSeedPeers returns the contact of host 0. Every second seed peer publishes IPv6.
 func detectAmongDualStackSeedPeers(t *testing.T, seed uint64, hasIPv4 bool) ring.Contact {
-	network := virtual.New(seed)
+	network := virtual.New(testseed.Get(t, seed))
 	network.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		if packet.To.Addr().Is6() {
 			packet.From, packet.To = convertFamily(packet.From), convertFamily(packet.To)
@@ -66,7 +67,7 @@ func TestDualStackPeerPublishesIPv4AndOtherwiseIPv6(t *testing.T) {
 }
 
 func TestRecheckFindsANewPortMapping(t *testing.T) {
-	n := newTestNetwork(1, 60)
+	n := newTestNetwork(t, 1, 60)
 	p := n.addPeer(link.PortRestricted)
 	n.RunFor(100 * time.Millisecond)
 	p.SetMappedPort(p.link.Address().Port())
@@ -77,7 +78,7 @@ func TestRecheckFindsANewPortMapping(t *testing.T) {
 }
 
 func TestTunnelledPeerIsNeverReachable(t *testing.T) {
-	n := newTestNetwork(1, 30)
+	n := newTestNetwork(t, 1, 30)
 	p := n.addPeer(link.Public)
 	p.options.NeedsRelays = func() bool { return true }
 	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))

@@ -13,8 +13,8 @@ import (
 )
 
 // startWithOneRelay returns a network whose seed peers are a supervisor and a bootstrap peer, so that nobody can dial back.
-func startWithOneRelay() (n *testNetwork, relay *testPeer) {
-	n = newTestNetwork(1, 1)
+func startWithOneRelay(t *testing.T) (n *testNetwork, relay *testPeer) {
+	n = newTestNetwork(t, 1, 1)
 	supervisor := n.addEndpoint(link.Public)
 	ServeDialBacks(supervisor.host, supervisor.endpoint, supervisor.mux)
 	n.seedPeers = append(n.seedPeers, ring.Contact{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()})
@@ -28,7 +28,7 @@ func (n *testNetwork) addUndialedPeer() *testPeer {
 }
 
 func TestPeerClaimsNoAddressWhileItsRelaysAreDown(t *testing.T) {
-	n, relay := startWithOneRelay()
+	n, relay := startWithOneRelay(t)
 	p := n.addUndialedPeer()
 	require.True(t, n.RunUntil(time.Minute, func() bool { return len(p.contact.Relays) == 1 }))
 	relay.host.Suspend()
@@ -38,7 +38,7 @@ func TestPeerClaimsNoAddressWhileItsRelaysAreDown(t *testing.T) {
 }
 
 func TestPeerClaimsNoAddressWhileAllRelaysAreFull(t *testing.T) {
-	n, relay := startWithOneRelay()
+	n, relay := startWithOneRelay(t)
 	for index := range maxRelayClients {
 		source := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(index)}), 32)
 		relay.clients.admitClient(relayClient{id: identity.ID{1, byte(index)}, source: source})

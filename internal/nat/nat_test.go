@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -44,8 +45,8 @@ type testPeer struct {
 	forwarded netip.AddrPort
 }
 
-func newTestNetwork(seed uint64, seedPeerCount int) *testNetwork {
-	n := &testNetwork{Network: virtual.New(seed), topology: link.NewTopology(seed, nil, func(probability float64) time.Duration {
+func newTestNetwork(t *testing.T, seed uint64, seedPeerCount int) *testNetwork {
+	n := &testNetwork{Network: virtual.New(testseed.Get(t, seed)), topology: link.NewTopology(seed, nil, func(probability float64) time.Duration {
 		return time.Duration((20 + 280*probability) * float64(time.Millisecond))
 	})}
 	n.SetLink(func(sender *virtual.Host, sent virtual.Packet) {
@@ -120,7 +121,7 @@ var reachabilityByNAT = map[link.NATType]bool{link.Public: true, link.FullCone: 
 func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
 	for natType, isReachable := range reachabilityByNAT {
 		t.Run(string(natType), func(t *testing.T) {
-			n := newTestNetwork(1, 30)
+			n := newTestNetwork(t, 1, 30)
 			p := n.addPeer(natType)
 			require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
 			decidedAt := n.Now()
@@ -156,7 +157,7 @@ func TestDecisionSurvivesLiarsLossAndDeadSeedPeers(t *testing.T) {
 	for natType, isReachable := range reachabilityByNAT {
 		wrongCount := 0
 		for seed := range uint64(50) {
-			n := newTestNetwork(seed, 0)
+			n := newTestNetwork(t, seed, 0)
 			n.lossShare = 0.03
 			for range 20 {
 				n.addHelper()
@@ -183,7 +184,7 @@ func TestDecisionSurvivesLiarsLossAndDeadSeedPeers(t *testing.T) {
 }
 
 func TestMinorityCannotChooseTheAddress(t *testing.T) {
-	n := newTestNetwork(1, 3)
+	n := newTestNetwork(t, 1, 3)
 	p := n.addPeer(link.Public)
 	actual, forged := p.link.Address(), virtual.MakeAddress(7)
 	var observations []observation
@@ -197,7 +198,7 @@ func TestMinorityCannotChooseTheAddress(t *testing.T) {
 }
 
 func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
-	n := newTestNetwork(1, 0)
+	n := newTestNetwork(t, 1, 0)
 	supervisor := n.addEndpoint(link.Public)
 	ServeDialBacks(supervisor.host, supervisor.endpoint, supervisor.mux)
 	peers := []*testPeer{n.addPeer(link.PortRestricted), n.addPeer(link.Public), n.addPeer(link.Symmetric), n.addPeer(link.Public)}
@@ -219,7 +220,7 @@ func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
 
 func TestContactFollowsAddressChangeAndSuspension(t *testing.T) {
 	for natType, isReachable := range reachabilityByNAT {
-		n := newTestNetwork(1, 30)
+		n := newTestNetwork(t, 1, 30)
 		p := n.addPeer(natType)
 		for changeCount, suspension := range []time.Duration{0, time.Hour} {
 			n.RunFor(time.Minute)
@@ -235,7 +236,7 @@ func TestContactFollowsAddressChangeAndSuspension(t *testing.T) {
 }
 
 func TestFailedRelayIsReplaced(t *testing.T) {
-	n := newTestNetwork(1, 30)
+	n := newTestNetwork(t, 1, 30)
 	p := n.addPeer(link.PortRestricted)
 	n.RunFor(time.Minute)
 	relays := p.contact.Relays
@@ -248,7 +249,7 @@ func TestFailedRelayIsReplaced(t *testing.T) {
 }
 
 func TestMappingsOfThePreviousRunAreNotEvidence(t *testing.T) {
-	n := newTestNetwork(1, 24)
+	n := newTestNetwork(t, 1, 24)
 	p := n.addPeer(link.PortRestricted)
 	n.RunFor(time.Minute)
 	for _, seedPeer := range n.seedPeers[:12] {
@@ -262,7 +263,7 @@ func TestMappingsOfThePreviousRunAreNotEvidence(t *testing.T) {
 }
 
 func TestRelayRefusesClientsOverItsLimit(t *testing.T) {
-	n := newTestNetwork(1, 1)
+	n := newTestNetwork(t, 1, 1)
 	acceptedCount := 0
 	for range maxRelayClients + 5 {
 		rpc.Call(n.addEndpoint(link.Symmetric).endpoint, n.seedPeers[0], &message.RelayRequest{}, rpc.CallOptions{}, func(reply *message.RelayReply, err error) {

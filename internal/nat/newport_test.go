@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -23,8 +24,8 @@ type firewallNetwork struct {
 	isPassing func(packet virtual.Packet, isContacted bool) bool
 }
 
-func startFirewallNetwork(options Options, isPassing func(packet virtual.Packet, isContacted bool) bool) *firewallNetwork {
-	n := &firewallNetwork{Network: virtual.New(1), isPassing: isPassing}
+func startFirewallNetwork(t *testing.T, options Options, isPassing func(packet virtual.Packet, isContacted bool) bool) *firewallNetwork {
+	n := &firewallNetwork{Network: virtual.New(testseed.Get(t, 1)), isPassing: isPassing}
 	n.HasNewPorts = true
 	subjectAddress, contacted := virtual.MakeAddress(2), map[netip.AddrPort]bool{}
 	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
@@ -61,7 +62,7 @@ func (n *firewallNetwork) becomesReachable(timeout time.Duration) bool {
 }
 
 func TestContactFollowsTheFirewallWithoutUnmappedPeers(t *testing.T) {
-	n := startFirewallNetwork(Options{}, passContacted)
+	n := startFirewallNetwork(t, Options{}, passContacted)
 	require.False(t, n.becomesReachable(time.Hour))
 	require.Len(t, n.subject.contact.Relays, 2)
 	n.isPassing = passAll
@@ -79,7 +80,7 @@ func (n *firewallNetwork) refuseRelaying() {
 
 // A firewall that filters only by remote host passes all ports of both servers.
 func TestPeerThatWasRelayedClaimsItsAddressOnlyAfterALongOutageOfAllRelays(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passAll)
 	require.False(t, n.becomesReachable(time.Hour))
 	n.refuseRelaying()
 	require.False(t, n.becomesReachable(maxRelayOutage))
@@ -90,17 +91,17 @@ func isNeverLocal(netip.Addr) bool { return false }
 
 func TestBootstrapPeerBehindAOneToOneNATClaimsItsAddress(t *testing.T) {
 	options := Options{WasRelayed: true, IsLocalAddress: isNeverLocal, IsBootstrapAddress: func(netip.AddrPort) bool { return true }}
-	require.True(t, startFirewallNetwork(options, passAll).becomesReachable(decisionTimeout))
+	require.True(t, startFirewallNetwork(t, options, passAll).becomesReachable(decisionTimeout))
 }
 
 // An address-restricted NAT passes all ports of both servers.
 func TestNewPortsConfirmNoTranslatedAddress(t *testing.T) {
-	n := startFirewallNetwork(Options{IsLocalAddress: isNeverLocal}, passAll)
+	n := startFirewallNetwork(t, Options{IsLocalAddress: isNeverLocal}, passAll)
 	require.False(t, n.becomesReachable(time.Hour))
 }
 
 func TestDialBackFromTheObserversOwnPortIsNoEvidence(t *testing.T) {
-	n := startFirewallNetwork(Options{}, passContacted)
+	n := startFirewallNetwork(t, Options{}, passContacted)
 	liar := n.servers[0]
 	rpc.Handle(liar.mux, func(request *rpc.Request, _ *message.DialRequest) {
 		liar.endpoint.Send(ring.Contact{ID: request.From, Address: request.Address}, &message.DialBack{})

@@ -32,7 +32,7 @@ func (n *firewallNetwork) losesAddress(timeout time.Duration) bool {
 }
 
 func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passAll)
 	n.refuseRelaying()
 	isReachable := n.becomesReachable(time.Minute)
 	knownbug.ExpectFailure(t, "no address", func(t require.TestingT) {
@@ -45,7 +45,7 @@ func TestKnownBugServerWaitsForMinutesAfterItsRelaysHaveLeft(t *testing.T) {
 
 // The peer sees the same as the server of the previous test.
 func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passServerHosts)
 	require.False(t, n.becomesReachable(time.Hour))
 	n.refuseRelaying()
 	isReachable := n.becomesReachable(10 * time.Minute)
@@ -58,7 +58,7 @@ func TestKnownBugFirewalledPeerClaimsItsAddressInALongOutageOfAllRelays(t *testi
 }
 
 func TestProvisionalClaimEndsWhenARelayReturns(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passServerHosts)
 	for range 2 {
 		require.False(t, n.becomesReachable(time.Hour))
 		n.refuseRelaying()
@@ -71,7 +71,7 @@ func TestProvisionalClaimEndsWhenARelayReturns(t *testing.T) {
 }
 
 func TestProvisionalClaimEndsWhenAFormerRelayReturnsThatIsNoSeedPeer(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passServerHosts)
 	require.False(t, n.becomesReachable(time.Minute))
 	n.servers[1].host.Suspend()
 	n.refuseRelaying()
@@ -84,7 +84,7 @@ func TestProvisionalClaimEndsWhenAFormerRelayReturnsThatIsNoSeedPeer(t *testing.
 }
 
 func TestProvisionalRelaysEndNoProvisionalClaim(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true, WasProvisional: true}, passAll)
+	n := startFirewallNetwork(t, Options{WasRelayed: true, WasProvisional: true}, passAll)
 	n.setRelayReply(message.RelayReply{Accepted: true, IsProvisional: true})
 	require.True(t, n.becomesReachable(2*decisionTimeout))
 	require.False(t, n.losesAddress(time.Hour))
@@ -94,7 +94,7 @@ func TestProvisionalRelaysEndNoProvisionalClaim(t *testing.T) {
 }
 
 func TestProvisionalClaimOutlastsObserversThatDoNotDial(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passAll)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passAll)
 	n.refuseRelaying()
 	require.True(t, n.becomesReachable(2*maxRelayOutage))
 	n.HasNewPorts = false
@@ -103,24 +103,24 @@ func TestProvisionalClaimOutlastsObserversThatDoNotDial(t *testing.T) {
 }
 
 func TestPeerMakesNoProvisionalClaimBehindAPortFilterOrBesideFullRelays(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true}, passContacted)
+	n := startFirewallNetwork(t, Options{WasRelayed: true}, passContacted)
 	n.refuseRelaying()
 	require.False(t, n.becomesReachable(time.Hour))
 
-	n = startFirewallNetwork(Options{WasRelayed: true}, passServerHosts)
+	n = startFirewallNetwork(t, Options{WasRelayed: true}, passServerHosts)
 	n.setRelayReply(message.RelayReply{IsFull: true})
 	require.False(t, n.becomesReachable(time.Hour))
 }
 
 // An address-restricted NAT passes all ports of both servers, and is common among home peers.
 func TestPeerMakesNoProvisionalClaimOfATranslatedAddress(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passServerHosts)
+	n := startFirewallNetwork(t, Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passServerHosts)
 	n.refuseRelaying()
 	require.False(t, n.becomesReachable(time.Hour))
 }
 
 func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t *testing.T) {
-	n := startFirewallNetwork(Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passAll)
+	n := startFirewallNetwork(t, Options{WasRelayed: true, IsLocalAddress: isNeverLocal}, passAll)
 	n.refuseRelaying()
 	isReachable := n.becomesReachable(time.Hour)
 	require.Empty(t, n.subject.contact.Relays)
@@ -134,7 +134,7 @@ func TestKnownBugServerBehindAOneToOneNATClaimsNoAddressAfterItsRelaysHaveLeft(t
 
 // The peer sees the same as a new public peer.
 func TestKnownBugNewPeerClaimsItsAddressBehindAFirewallThatFiltersByHost(t *testing.T) {
-	n := startFirewallNetwork(Options{}, passServerHosts)
+	n := startFirewallNetwork(t, Options{}, passServerHosts)
 	n.RunFor(time.Hour)
 	require.True(t, n.subject.determined)
 	knownbug.ExpectFailure(t, "false claim", func(t require.TestingT) {

@@ -29,7 +29,7 @@ func TestSustainedTrafficLeavesTheRelayWhereBothNATsAllowIt(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c.caller, " to ", c.callee), func(t *testing.T) {
 			for seed := range uint64(10) {
-				n := newTestNetwork(seed, 1)
+				n := newTestNetwork(t, seed, 1)
 				relay, caller, callee := n.peers[0], n.addEndpoint(c.caller), n.addEndpoint(c.callee)
 				contact := ring.Contact{ID: callee.endpoint.Self(), Relays: n.seedPeers}
 				// The second round follows a silence in which all mappings expire.

@@ -14,7 +14,7 @@ import (
 )
 
 func TestRestartedHomePeerOfASmallNetworkDoesNotClaimToBePublic(t *testing.T) {
-	n := newTestNetwork(1, 4)
+	n := newTestNetwork(t, 1, 4)
 	for range 8 {
 		p := n.addPeer(link.PortRestricted)
 		n.RunFor(time.Minute)
@@ -27,7 +27,7 @@ func TestRestartedHomePeerOfASmallNetworkDoesNotClaimToBePublic(t *testing.T) {
 
 func TestPeerNoticesThatItsRouterStartsFiltering(t *testing.T) {
 	for suspension, timeout := range map[time.Duration]time.Duration{0: settledCheckInterval * 3 / 2, time.Minute: 30 * time.Second} {
-		n := newTestNetwork(1, 30)
+		n := newTestNetwork(t, 1, 30)
 		p := n.addPeer(link.Public)
 		n.RunFor(time.Minute)
 		require.True(t, p.settled && p.contact.IsReachable())
@@ -45,7 +45,7 @@ func TestPeerNoticesThatItsRouterStartsFiltering(t *testing.T) {
 }
 
 func TestPeerPublishesTheGrantedPort(t *testing.T) {
-	n := newTestNetwork(1, 30)
+	n := newTestNetwork(t, 1, 30)
 	p := n.addPeer(link.Symmetric)
 	n.RunFor(time.Minute)
 	require.False(t, p.contact.IsReachable())
@@ -57,7 +57,7 @@ func TestPeerPublishesTheGrantedPort(t *testing.T) {
 
 func TestHomePeerWaitsForSeedPeersThatCanRelay(t *testing.T) {
 	for seed := range uint64(4 * untestedDivisor) {
-		n := newTestNetwork(seed, 4)
+		n := newTestNetwork(t, seed, 4)
 		helpers, supervisor := n.seedPeers, n.addEndpoint(link.Public)
 		n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
 		p := n.addPeer(link.Symmetric)
@@ -68,14 +68,14 @@ func TestHomePeerWaitsForSeedPeersThatCanRelay(t *testing.T) {
 }
 
 func TestPublicPeerOfASmallNetworkRecoversFromAStartOnTCP(t *testing.T) {
-	n := newTestNetwork(1, 3)
+	n := newTestNetwork(t, 1, 3)
 	p := n.addPeer(link.Public)
 	p.options.NeedsRelays = func() bool { return !p.determined }
 	assert.True(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
 }
 
 func TestPeerWithdrawsAnAddressAtWhichItCannotAnswer(t *testing.T) {
-	n := newTestNetwork(1, 30)
+	n := newTestNetwork(t, 1, 30)
 	p := n.addPeer(link.FullCone)
 	n.RunFor(time.Minute)
 	require.True(t, p.contact.IsReachable())
@@ -86,7 +86,7 @@ func TestPeerWithdrawsAnAddressAtWhichItCannotAnswer(t *testing.T) {
 
 func TestDiscoveredBootstrapPeerIsNoDialer(t *testing.T) {
 	for seed := range uint64(10) {
-		n := newTestNetwork(seed, 4)
+		n := newTestNetwork(t, seed, 4)
 		p, bootstrap := n.addPeer(link.PortRestricted), n.seedPeers[:2]
 		p.options.IsBootstrapAddress = (&ring.Network{Bootstrap: bootstrap}).IsBootstrapAddress
 		for _, peer := range bootstrap {

@@ -27,7 +27,7 @@ func countAcceptedClients(relay *testPeer, host, identityCount int, isVerified b
 }
 
 func TestOneHostCannotKeepOthersFromARelay(t *testing.T) {
-	relay := newTestNetwork(1, 1).peers[0]
+	relay := newTestNetwork(t, 1, 1).peers[0]
 	assert.Equal(t, maxRelayClients, countAcceptedClients(relay, 1, 200, true), "a carrier-grade NAT uses the free slots")
 	for host := 10; host < 110; host++ {
 		assert.Equal(t, 1, countAcceptedClients(relay, host, 1, true))
@@ -37,7 +37,7 @@ func TestOneHostCannotKeepOthersFromARelay(t *testing.T) {
 }
 
 func TestSpoofedAddressesCannotKeepOthersFromARelay(t *testing.T) {
-	relay := newTestNetwork(1, 1).peers[0]
+	relay := newTestNetwork(t, 1, 1).peers[0]
 	for host := 10; host < 210; host++ {
 		countAcceptedClients(relay, host, 1, false)
 	}

@@ -15,7 +15,7 @@ import (
 
 // A firewall leaves the address unchanged, and a member contacts all seed peers at its start, so none can dial it.
 func TestRestartedFirewalledMemberKeepsItsRelays(t *testing.T) {
-	n := newTestNetwork(1, 4)
+	n := newTestNetwork(t, 1, 4)
 	p := n.addEndpoint(link.PortRestricted)
 	for _, seedPeer := range n.seedPeers {
 		p.endpoint.Call(seedPeer, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
@@ -32,7 +32,7 @@ func TestRestartedFirewalledMemberKeepsItsRelays(t *testing.T) {
 
 // The router keeps the mappings of the previous process, which neither side remembers after a restart of both.
 func TestRestartedRelayedMemberIgnoresDialBacksThroughOldMappings(t *testing.T) {
-	n := newTestNetwork(1, 12)
+	n := newTestNetwork(t, 1, 12)
 	p := n.addEndpoint(link.PortRestricted)
 	for _, seedPeer := range n.seedPeers {
 		p.endpoint.Call(seedPeer, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})

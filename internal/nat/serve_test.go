@@ -11,13 +11,14 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
 
 func TestDialRequestsOfOneAddressLeaveCallsForOthers(t *testing.T) {
 	const identityCount, requestCount = 40, 500
-	network := virtual.New(1)
+	network := virtual.New(testseed.Get(t, 1))
 	// Loopback addresses would count as one source for each port.
 	makeAddress := func(index byte) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, 1 + index}), 4000)

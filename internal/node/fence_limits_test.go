@@ -74,5 +74,10 @@ func TestGroupThatWasCutOffForAMinuteWritesWithoutTheSupervisor(t *testing.T) {
 	n.RunFor(5 * time.Minute)
 	n.RequireAllSaved()
 	err := n.Put(cluster.BuildName(0))
-	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) { require.NoError(t, err, "the group refuses writes") })
+	knownbug.ExpectFailure(t, "timeout with 0 usable votes", func(t require.TestingT) {
+		require.NoError(t, err, "the group refuses writes")
+	}, func() {
+		n.RestartSupervisor()
+		n.writeWhenWritable(time.Minute)
+	})
 }

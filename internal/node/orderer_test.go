@@ -224,11 +224,13 @@ func TestKnownBugGroupThatStallsBeforeItNamesARestoredSupervisorNeedsAReset(t *t
 			n.requireNoRecovery(8*time.Minute, n.Peers, stalled)
 			require.Contains(t, n.Supervisor.Status().Groups[0].NextStep, "pollen ring reset '*' --members-gone")
 			err := n.recoverRange(stalled.Prefix, 0)
-			knownbug.ExpectFailure(t, coordinator.ErrNoOrderer.Error(), func(t require.TestingT) { require.NoError(t, err) })
-
-			n.RestartPeers(missing[:1])
-			n.WaitUntilHealthy(10 * time.Minute)
-			n.ServeFor(time.Second)
+			knownbug.ExpectFailure(t, coordinator.ErrNoOrderer.Error(), func(t require.TestingT) {
+				require.NoError(t, err)
+			}, func() {
+				n.RestartPeers(missing[:1])
+				n.WaitUntilHealthy(10 * time.Minute)
+				n.ServeFor(time.Second)
+			})
 		})
 	}
 }
@@ -447,8 +449,11 @@ func TestKnownBugLastRangeOfASmallRingWaitsForTheSupervisor(t *testing.T) {
 	n.crashDownTo(configs[1], 4, configs)
 	n.RunFor(5 * time.Minute)
 	isRecovered := hasRecovered(n.Peers, configs[1])
-	knownbug.ExpectFailure(t, "was not recovered", func(t require.TestingT) { require.True(t, isRecovered, "the range was not recovered") })
-	n.RestartSupervisor()
-	n.WaitUntilHealthy(time.Minute)
-	n.ServeFor(time.Second)
+	knownbug.ExpectFailure(t, "was not recovered", func(t require.TestingT) {
+		require.True(t, isRecovered, "the range was not recovered")
+	}, func() {
+		n.RestartSupervisor()
+		n.WaitUntilHealthy(time.Minute)
+		n.ServeFor(time.Second)
+	})
 }

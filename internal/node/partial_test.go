@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -109,8 +108,8 @@ func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
 	expectSlowRead(t, n.measureRead(n.Client, 10*time.Minute), 45*time.Second)
 }
 
-// Five survivors and seven newcomers keep running, but only complete voters end the wait of a restarted member.
-func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsTheirWait(t *testing.T) {
+// Five survivors and seven newcomers keep running, which ends the wait of the restarted members.
+func TestRestartedSurvivorsWriteWithoutTheSupervisorDuringTheCopies(t *testing.T) {
 	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 10*time.Minute)
@@ -120,14 +119,8 @@ func TestKnownBugRestartedSurvivorsRefuseWritesUntilTheSupervisorOrACopyEndsThei
 	n.RestartPeers(survivors[:4])
 	n.RunFor(30 * time.Second)
 	n.RequireAllSaved()
-	err := n.Put("new")
-	knownbug.ExpectFailure(t, "usable votes", func(t require.TestingT) {
-		require.NoError(t, err)
-	}, func() {
-		n.RestartSupervisor()
-		n.RunFor(30 * time.Second)
-		n.WriteAll()
-	})
+	require.NoError(t, n.Put("new"))
+	n.WriteAll()
 }
 
 // The new member's acknowledgement completes the quorum of each write, while its copy is delayed.

@@ -86,5 +86,14 @@ func TestKnownBugOriginalOfAConfirmedCopyCreatesASecondRing(t *testing.T) {
 	n.RestartSupervisor()
 	n.AddPeers(4)
 	hasSecondRing := n.waitForGenesis(n.Peers[4:])
-	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) { require.False(t, hasSecondRing, "a second ring exists") })
+	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) {
+		require.False(t, hasSecondRing, "a second ring exists")
+	}, func() {
+		// The first ring keeps its records.
+		cluster.CrashPeers(n.Peers[4:])
+		n.SupervisorHost.Kill()
+		n.RestartPeers(n.Peers[:4])
+		n.RunFor(time.Minute)
+		n.RequireAllSaved()
+	})
 }

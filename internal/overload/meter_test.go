@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -57,7 +58,7 @@ func TestSignalFollowsALastingLocalDelayButNotOnePause(t *testing.T) {
 }
 
 func TestTimerWaitsOnIfTheLoadRises(t *testing.T) {
-	network := virtual.New(1)
+	network := virtual.New(testseed.Get(t, 1))
 	signal, start := new(fixedSignal), network.Now()
 	var elapsed time.Duration
 	StartTimer(network.AddHost("peer", virtual.MakeAddress(1)), signal, time.Second, Reply, func() { elapsed = network.Now() - start })

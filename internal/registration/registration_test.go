@@ -16,15 +16,16 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
 
 var supervisorKey = identity.NewKey(identity.Seed{})
 
-func newNetwork() (*virtual.Network, *ring.Network) {
+func newNetwork(t *testing.T) (*virtual.Network, *ring.Network) {
 	supervisor := ring.Contact{ID: supervisorKey.ID(), Address: virtual.MakeAddress(0)}
-	return virtual.New(1), &ring.Network{Supervisor: supervisor, GroupSize: 64, Timing: ring.DefaultTiming()}
+	return virtual.New(testseed.Get(t, 1)), &ring.Network{Supervisor: supervisor, GroupSize: 64, Timing: ring.DefaultTiming()}
 }
 
 func startSupervisor(t *testing.T, n *virtual.Network, network *ring.Network) (*coordinator.Supervisor, *virtual.Host) {
@@ -51,7 +52,7 @@ func startClient(n *virtual.Network, network *ring.Network, index int, isDetermi
 }
 
 func TestLeaseIsRenewedAndRegainedAfterOutage(t *testing.T) {
-	n, network := newNetwork()
+	n, network := newNetwork(t)
 	var log strings.Builder
 	n.SetLogOutput(&log, slog.LevelWarn)
 	_, host := startSupervisor(t, n, network)
@@ -74,7 +75,7 @@ func TestLeaseIsRenewedAndRegainedAfterOutage(t *testing.T) {
 }
 
 func TestNewcomerGetsSeedPeersBeforeItKnowsItsContact(t *testing.T) {
-	n, network := newNetwork()
+	n, network := newNetwork(t)
 	startSupervisor(t, n, network)
 	startClient(n, network, 1, func() bool { return true })
 	n.RunFor(time.Second)
@@ -91,7 +92,7 @@ func TestNewcomerGetsSeedPeersBeforeItKnowsItsContact(t *testing.T) {
 }
 
 func TestShortOutageCausesFewRetries(t *testing.T) {
-	n, network := newNetwork()
+	n, network := newNetwork(t)
 	_, host := startSupervisor(t, n, network)
 	client := startClient(n, network, 1, func() bool { return true })
 	n.RunFor(10 * time.Second)
@@ -107,7 +108,7 @@ func TestShortOutageCausesFewRetries(t *testing.T) {
 }
 
 func TestOverloadedSupervisorServesKnownPeersFirst(t *testing.T) {
-	n, network := newNetwork()
+	n, network := newNetwork(t)
 	_, host := startSupervisor(t, n, network)
 	known := startClient(n, network, 1, func() bool { return true })
 	n.RunFor(time.Second)

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -33,7 +34,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Network: virtual.New(1), t: t, membership: Membership{Config: &ring.Config{}, Writable: true}}
+	f := &fixture{Network: virtual.New(testseed.Get(t, 1)), t: t, membership: Membership{Config: &ring.Config{}, Writable: true}}
 	for index := range 64 {
 		member := ring.Member{ID: identity.NewKey(identity.Seed{byte(index)}).ID(), Address: virtual.MakeAddress(index)}
 		f.membership.Config.Members = append(f.membership.Config.Members, member)

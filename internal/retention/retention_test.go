@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -27,7 +28,7 @@ func (emptyRouter) Resolve(_ keyspace.Key, _ bool, onDone func(*ring.Proof, erro
 }
 
 func TestRecordsAboveTheLimitAreKeptWhileNoGroupServesThem(t *testing.T) {
-	network := virtual.New(1)
+	network := virtual.New(testseed.Get(t, 1))
 	host := network.AddHost("peer", virtual.MakeAddress(0))
 	peerStore, err := store.Open(store.NewMemoryDisk(host))
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -32,7 +33,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, seed uint64) *fixture {
-	f := &fixture{t: t, network: virtual.New(seed)}
+	f := &fixture{t: t, network: virtual.New(testseed.Get(t, seed))}
 	f.memory = NewMemoryDisk(f.network.AddHost("peer", virtual.MakeAddress(0)))
 	f.restart()
 	return f

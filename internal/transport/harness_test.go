@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -42,7 +43,7 @@ type testPeer struct {
 }
 
 func newTestNetwork(t testing.TB, seed uint64) *testNetwork {
-	n := &testNetwork{Network: virtual.New(seed), t: t}
+	n := &testNetwork{Network: virtual.New(testseed.Get(t, seed)), t: t}
 	n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		require.LessOrEqual(t, len(packet.Payload), MaxDatagramSize)
 		packet.Payload = bytes.Clone(packet.Payload)

@@ -19,7 +19,7 @@ func (p *testProcess) addIPv6Address(index int) netip.AddrPort {
 }
 
 func TestIPv6OnlyProcessUsesPeersWithBothFamiliesAsGateways(t *testing.T) {
-	n := newTestNetwork(func(index int) netip.AddrPort {
+	n := newTestNetwork(t, func(index int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(index + 1)}), 4000)
 	})
 	bootstrap, ipv4Peers, dualStackPeers := n.addPeers(1)[0], n.addPeers(20), n.addPeers(gatewayCount)
@@ -44,7 +44,7 @@ func TestIPv6OnlyProcessUsesPeersWithBothFamiliesAsGateways(t *testing.T) {
 }
 
 func TestIPv6AnswerNamesOnlyAPublicAddressOfTheQueriedPeer(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	queried, other := netip.MustParseAddrPort("198.18.0.1:1"), netip.MustParseAddrPort("198.18.0.2:1")
 	stream := &outgoingStream{pool: n.addBlockedClient().client.pool}
 	stream.queried = queried

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"testing"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -12,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -45,8 +47,8 @@ func makeIPv6Address(index int) netip.AddrPort {
 	return netip.MustParseAddrPort(fmt.Sprintf("[2001:db8:%x::1]:4000", index))
 }
 
-func newTestNetwork(makeAddress func(int) netip.AddrPort) *testNetwork {
-	n := &testNetwork{Network: virtual.New(1), makeAddress: makeAddress, processes: map[netip.AddrPort]*testProcess{}}
+func newTestNetwork(t *testing.T, makeAddress func(int) netip.AddrPort) *testNetwork {
+	n := &testNetwork{Network: virtual.New(testseed.Get(t, 1)), makeAddress: makeAddress, processes: map[netip.AddrPort]*testProcess{}}
 	n.SetLink(func(_ *virtual.Host, sent virtual.Packet) {
 		if packet.IsAlias(sent.To) {
 			panic("an alias reached the socket")

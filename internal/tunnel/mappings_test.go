@@ -20,7 +20,7 @@ func (n *testNetwork) addHomeProcess(role Role) *testProcess {
 
 func TestProcessBehindNATReachesMorePeersThanItHasMappings(t *testing.T) {
 	for _, burstSize := range []int{10, 100} {
-		n := newTestNetwork(virtual.MakeAddress)
+		n := newTestNetwork(t, virtual.MakeAddress)
 		peers, client := n.addPeers(maxMappings+100), n.addHomeProcess(RoleClient)
 		for burst := range slices.Chunk(peers, burstSize) {
 			startedAt := n.Now()
@@ -37,7 +37,7 @@ func TestProcessBehindNATReachesMorePeersThanItHasMappings(t *testing.T) {
 }
 
 func TestLimitHoldsWithoutGateways(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(maxMappings+100), n.addHomeProcess(RoleClient)
 	for _, peer := range peers {
 		peer.accept = nil
@@ -51,7 +51,7 @@ func TestLimitHoldsWithoutGateways(t *testing.T) {
 }
 
 func TestCallersCannotExceedTheLimit(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	home := n.addHomeProcess(RolePeer)
 	for index, caller := range n.addPeers(maxMappings + 10) {
 		require.Equal(t, index > maxUDPMappings, home.HasTooManyCallers())

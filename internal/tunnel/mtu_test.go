@@ -18,7 +18,7 @@ import (
 // and through a relay. The first attempt is lost, so that the next has a long header beside a cookie. It
 // returns the largest UDP payload with an envelope.
 func measureLargestEnvelope(t *testing.T, makeAddress func(int) netip.AddrPort) (maxSize int) {
-	n := newTestNetwork(makeAddress)
+	n := newTestNetwork(t, makeAddress)
 	client, gateways := n.addBlockedClient(), n.addPeers(gatewayCount)
 	require.Len(t, client.ping(gateways...), gatewayCount)
 	var isOffline bool

@@ -19,7 +19,7 @@ import (
 func TestBlockedClientReachesPeersWithAndWithoutTCP(t *testing.T) {
 	for name, makeAddress := range map[string]func(int) netip.AddrPort{"IPv4": virtual.MakeAddress, "IPv6": makeIPv6Address} {
 		t.Run(name, func(t *testing.T) {
-			n := newTestNetwork(makeAddress)
+			n := newTestNetwork(t, makeAddress)
 			peers, client := n.addPeers(30), n.addBlockedClient()
 			for index := 0; index < len(peers); index += 2 {
 				peers[index].accept = nil
@@ -35,7 +35,7 @@ func TestBlockedClientReachesPeersWithAndWithoutTCP(t *testing.T) {
 }
 
 func TestWorkingUDPOpensNoStream(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(2), n.addProcess(RoleClient)
 	require.Len(t, client.ping(peers...), 2)
 	for range 100 {
@@ -46,7 +46,7 @@ func TestWorkingUDPOpensNoStream(t *testing.T) {
 }
 
 func TestClientFollowsABlockThatStartsAndEnds(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(8), n.addProcess(RoleClient)
 	require.Len(t, client.ping(peers...), len(peers))
 	client.isUDPBlocked = true
@@ -67,7 +67,7 @@ func TestClientFollowsABlockThatStartsAndEnds(t *testing.T) {
 }
 
 func TestCrashedGatewaysAreReplaced(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(20), n.addBlockedClient()
 	require.Len(t, client.ping(peers[:gatewayCount]...), gatewayCount)
 	for _, gateway := range client.listGateways() {
@@ -80,7 +80,7 @@ func TestCrashedGatewaysAreReplaced(t *testing.T) {
 }
 
 func TestCongestedGatewayIsReplaced(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(20), n.addBlockedClient()
 	require.Len(t, client.ping(peers[:gatewayCount]...), gatewayCount)
 	n.RunFor(2 * pinLifetime)
@@ -92,7 +92,7 @@ func TestCongestedGatewayIsReplaced(t *testing.T) {
 }
 
 func TestBootstrapPeerIsAGatewayOnlyUntilOthersConnect(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(10), n.addBlockedClient()
 	n.parameters.Bootstrap = []ring.Contact{peers[0].getContact()}
 	peers[1].accept = nil
@@ -105,7 +105,7 @@ func TestBootstrapPeerIsAGatewayOnlyUntilOthersConnect(t *testing.T) {
 }
 
 func TestSupervisorSeesOnlyRealSourceAddresses(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(gatewayCount), n.addBlockedClient()
 	require.Len(t, client.ping(peers...), len(peers))
 	observed := client.ping(n.supervisor)
@@ -119,14 +119,14 @@ func TestSupervisorSeesOnlyRealSourceAddresses(t *testing.T) {
 }
 
 func TestUnknownAliasIsDropped(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers := n.addPeers(2)
 	alias := peers[0].aliases.add(circuit{peers[1].host.Address(), 7})
 	assert.NotPanics(t, func() { peers[1].Send(alias, []byte{1}) })
 }
 
 func TestServerLimitsStreams(t *testing.T) {
-	peer := newTestNetwork(virtual.MakeAddress).addProcess(RolePeer)
+	peer := newTestNetwork(t, virtual.MakeAddress).addProcess(RolePeer)
 	countAccepted := func(makeRemote func(int) netip.AddrPort) (count int) {
 		for index := range 2 * maxPeerStreams {
 			if peer.accept(makeRemote(index), &testStream{}) != nil {
@@ -146,7 +146,7 @@ func TestServerLimitsStreams(t *testing.T) {
 }
 
 func TestGatewayLimitsTheRateOfOneClient(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers := n.addPeers(2)
 	peers[0].transport.SetUploadLimit(100 << 20)
 	handler := peers[0].accept(virtual.MakeAddress(9), &testStream{})
@@ -172,14 +172,14 @@ func FuzzPacket(f *testing.F) {
 			again, _ := parseEnvelope(p.encode())
 			assert.Equal(t, p, again)
 		}
-		peer := newTestNetwork(virtual.MakeAddress).addProcess(RolePeer)
+		peer := newTestNetwork(t, virtual.MakeAddress).addProcess(RolePeer)
 		peer.Receive(virtual.MakeAddress(0), data)
 		peer.accept(virtual.MakeAddress(9), &testStream{}).HandleFrame(data)
 	})
 }
 
 func TestDeadDestinationDoesNotLookLikeAUDPBlock(t *testing.T) {
-	n := newTestNetwork(virtual.MakeAddress)
+	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(2), n.addProcess(RoleClient)
 	require.Len(t, client.ping(peers[0]), 1)
 	peers[1].host.Kill()
@@ -190,7 +190,7 @@ func TestDeadDestinationDoesNotLookLikeAUDPBlock(t *testing.T) {
 }
 
 func TestPeersBehindCarrierGradeNATShareAnIdleGateway(t *testing.T) {
-	gateway := newTestNetwork(virtual.MakeAddress).addPeers(1)[0]
+	gateway := newTestNetwork(t, virtual.MakeAddress).addPeers(1)[0]
 	countAccepted := func(hostIndex int) (acceptedCount int) {
 		for port := range uint16(maxPeerStreams) {
 			if gateway.server.accept(netip.AddrPortFrom(virtual.MakeAddress(hostIndex).Addr(), 1+port), nil) != nil {

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -37,7 +38,7 @@ func (*scriptedReader) GetReadWindow(keyspace.Key) int            { return 1 }
 func (*scriptedReader) GetMinVersion(keyspace.Key) record.Version { return record.Version{} }
 
 func TestOutageDoesNotMakeAWatchIgnoreAWriteInProgress(t *testing.T) {
-	network := virtual.New(1)
+	network := virtual.New(testseed.Get(t, 1))
 	failed, inProgress := Result{Err: routing.ErrUnavailable}, Result{Record: &record.Record{Sequence: 7}}
 	reader := &scriptedReader{env: network.AddHost("watcher", virtual.MakeAddress(0)), results: []Result{failed, failed, inProgress, inProgress}}
 	endpoint := transport.New(reader.env, identity.NewKey(identity.Seed{}), [32]byte{}, transport.Options{})

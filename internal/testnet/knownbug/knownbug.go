@@ -29,7 +29,7 @@ func (r *recorder) FailNow() { runtime.Goexit() }
 // ExpectFailure runs check, which asserts the correct behavior. It fails t if check passes, or if the message of
 // one of its failures does not match the regular expression messagePattern. It then runs bound, which asserts what
 // holds in spite of the bug, such as when an outage ends or which records stay intact.
-func ExpectFailure(t require.TestingT, messagePattern string, check func(t require.TestingT), bounds ...func()) {
+func ExpectFailure(t require.TestingT, messagePattern string, check func(t require.TestingT), bound func()) {
 	var r recorder
 	done := make(chan struct{})
 	go func() {
@@ -41,9 +41,7 @@ func ExpectFailure(t require.TestingT, messagePattern string, check func(t requi
 	for _, failure := range r.failures {
 		require.Regexp(t, messagePattern, failure, "the check failed for another reason than the known bug")
 	}
-	for _, bound := range bounds {
-		bound()
-	}
+	bound()
 }
 
 // ExpectMiss is ExpectFailure for a measurement: value must be worse than target, and no worse than bound.

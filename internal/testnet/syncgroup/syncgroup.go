@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -59,7 +60,7 @@ type Peer struct {
 
 // New returns a Group without peers.
 func New(t testing.TB, seed uint64) *Group {
-	g := &Group{Network: virtual.New(seed), t: t}
+	g := &Group{Network: virtual.New(testseed.Get(t, seed)), t: t}
 	g.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		if g.Random().Float64() >= g.LossRate {
 			g.Deliver(RoundTrip/2, packet)
