@@ -165,12 +165,12 @@ func (w *keyWrite) prepare() {
 			w.isInformed, w.highestSequence = true, max(w.highestSequence, result.rival.Sequence)
 			w.prepare()
 		case errors.Is(result.err, errEarlierEra):
-			w.highestSequence = uint64(result.config.Era) << record.EraShift
+			w.isInformed, w.highestSequence = false, uint64(result.config.Era)<<record.EraShift
 			w.prepare()
 		case result.err != nil:
 			w.queue.finishWrite(result.err)
 		case w.adoptTime(result.time):
-			w.isInformed = true
+			w.isInformed, w.highestSequence = true, w.signed.Sequence
 			w.prepare()
 		default:
 			w.send()

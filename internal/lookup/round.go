@@ -51,8 +51,8 @@ type round struct {
 	solver solver
 	// rival is the highest verified one that a member has attached, and base the highest record below a fence.
 	rival, base *record.Record
-	// isContested is set, in the contestedRound of the call, once a quorum holds nothing above rival.
-	isContested    bool
+	// contested is set, in the contestedRound of the call, to the tally in which a quorum holds nothing above rival.
+	contested      *collection.Tally
 	contestedRound int
 	// startedAt precedes every vote, and expectedLatency is Client.writeLatency at that time.
 	startedAt       clockReading
@@ -76,7 +76,7 @@ type roundResult struct {
 
 // start runs r, whose client, write and callbacks are set. The caller holds its part of the write window.
 func (r *round) start(deadline time.Duration) {
-	r.startedAt, r.expectedLatency, r.isContested = r.client.readClocks(), r.client.writeLatency, false
+	r.startedAt, r.expectedLatency, r.contested = r.client.readClocks(), r.client.writeLatency, nil
 	first := r.write.Records[0]
 	r.call = r.client.collector.NewCall(r, first.NameKey(), deadline, nil)
 	r.call.IsPrepared = first.Role == record.RoleRecord && !first.IsFinal()
@@ -155,7 +155,7 @@ func (r *round) listExplained(t *collection.Tally) ring.Slots {
 }
 
 func (r *round) ListUseful(t *collection.Tally) ring.Slots {
-	if r.rival != nil && !r.isContested {
+	if r.rival != nil && r.contested == nil {
 		return r.listExplained(t)
 	}
 	return r.listAccepting(t)
@@ -220,11 +220,11 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 
 // finishIfContested gives the other members one more round to form a quorum, if they are enough for one.
 func (r *round) finishIfContested(t *collection.Tally) bool {
-	if r.rival != nil && !r.isContested && t.IsDecisive(r.listExplained(t)) {
-		r.isContested, r.contestedRound = true, r.call.GetRound()
+	if r.rival != nil && r.contested == nil && t.IsDecisive(r.listExplained(t)) {
+		r.contested, r.contestedRound = t, r.call.GetRound()
 	}
 	isFinal := r.isRepeatable || t.IncludesHonestMember(t.ListContesting()) || r.call.GetRound() > r.contestedRound
-	if r.isContested && isFinal {
+	if r.contested == t && isFinal {
 		r.call.Succeed(t)
 		r.onDone(roundResult{err: errContested, rival: r.rival})
 	}
