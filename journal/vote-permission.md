@@ -12,7 +12,7 @@ beside five flags, which its events had to keep consistent, and no test of these
 | Derive everything from the views on each call | No second copy of any fact, but "replaced" is not monotonic there: a later promise changes the set of replacements |
 | A set of events that only grows, with the stage as a function of it (chosen) | The order of events cannot matter, and the set has 512 values |
 
-`GetVotePermission` takes that set and six conditions, and returns the kinds of vote for reads and for writes. A test checks eight invariants on all 32,768 inputs in 0.03 s.
+`GetVotePermission` takes that set and seven conditions, and returns the kinds of vote for reads and for writes. A test checks eight invariants on all 65,536 inputs in under 0.1 s.
 
 **What the single rule showed.** The loader's handler had been a fourth rule, which refused the partial voters of a loading group that was recovered. It now follows the
 ordinary one. A state of its own for sealing was built first, and removed: a sealed membership stops like a dropped one, and only its saved state remains.

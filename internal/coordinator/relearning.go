@@ -9,15 +9,17 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// relearning is the state of a supervisor that lacks part of its history, until every peer has named its configurations.
+// relearning is the state of a supervisor that lacks part of its history, until every peer has named its
+// configurations.
 type relearning struct {
 	// reachedAt is zero until a group has reached the supervisor since its start or its latest pause.
 	reachedAt time.Duration
 	pauses    env.PauseDetector
 }
 
-// grantWriteLease refuses while the store may lack a reset. The registrations during the relearning bring it, because each
-// message carries its sender's number of resets. A store without a ring may have been left for a copy that has one.
+// grantWriteLease refuses while the store may lack a reset. The registrations during the relearning bring it, because
+// each message carries its sender's number of resets. A store without a ring may have been left for a copy that has
+// one.
 func (s *Supervisor) grantWriteLease() message.WriteLeaseReply {
 	knowsResets := s.relearning == nil && !s.genesis.isAllowed || s.hasResetWholeRing
 	return message.WriteLeaseReply{IsGranted: knowsResets, LastReset: s.network.Resets.GetLastNumber()}
@@ -27,8 +29,8 @@ func (s *Supervisor) handleWriteLeaseRequest(request *rpc.Request, _ *message.Wr
 	request.Reply(new(s.grantWriteLease()))
 }
 
-// reviewRelearning ends the relearning after half a lease in which the supervisor has run and was reachable. A few peers
-// do not show the latter: they may run beside it, behind the same firewall.
+// reviewRelearning ends the relearning after half a lease in which the supervisor has run and was reachable. A few
+// peers do not show the latter: they may run beside it, behind the same firewall.
 func (s *Supervisor) reviewRelearning() {
 	r, now := s.relearning, s.env.Now()
 	if r == nil {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -13,7 +12,7 @@ import (
 // findMovedMembers asks for current addresses while the member cannot reach a quorum. Only an agreement
 // changes the addresses in a configuration, and two members that have both moved cannot find each other.
 func (m *membership) findMovedMembers() {
-	lacksQuorum := m.isolatedAt != 0 || m.state.Has(lifecycle.TookOver) && !m.state.Has(lifecycle.CaughtUp) && m.env.Now()-m.createdAt > m.timing.overdue
+	lacksQuorum := m.isolatedAt != 0 || m.needsCatchUp() && m.env.Now()-m.createdAt > m.timing.overdue
 	if !lacksQuorum || !m.tryStartInterval(&m.addressesRequestedAt, m.timing.tick) {
 		return
 	}

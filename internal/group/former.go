@@ -166,7 +166,8 @@ func (g *Manager) deleteIfReplaced(former StoredMembership, config *ring.Config)
 	if config.FindSlot(former.MemberID) >= 0 || isTooSmall && config.FindSlot(g.key.ID()) < 0 && !g.IsResigning() {
 		return
 	}
-	retention.CheckMembersServing(g.transport, config, config.AllSlots(), min(config.Quorum()+1, config.Size()), func() {
+	minCount := min(config.Quorum()+1, config.Size())
+	retention.CheckMembersServing(g.transport, config, config.AllSlots(), minCount, func() {
 		g.store.SetState(former.stateName, nil)
 		g.formerMemberships = slices.DeleteFunc(g.formerMemberships, func(m StoredMembership) bool {
 			return m.stateName == former.stateName

@@ -108,7 +108,8 @@ func (m *membership) updateCheckpointOffer() {
 // no longer knows its joint acknowledgements. The key of a sealed membership may await its export.
 func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
 	return m.joint != nil && !m.joint.Keys[key] && !m.manager.isSealedKey(key) && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
-		return other.config.Supersedes(m.config.Ref) && (other.state.Has(lifecycle.TookOver) || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
+		return other.config.Supersedes(m.config.Ref) &&
+			(other.state.Has(lifecycle.TookOver) || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
 	})
 }
 
@@ -161,7 +162,8 @@ func (m *membership) advanceHandoff() {
 }
 
 func (m *membership) retireIfSuccessorsAreReady() {
-	if !m.state.Has(lifecycle.Retired) && m.areAllReplacements(func(v *view) bool { return v.isActive() || v.certifyReady() != nil }) {
+	isReady := func(v *view) bool { return v.isActive() || v.certifyReady() != nil }
+	if !m.state.Has(lifecycle.Retired) && m.areAllReplacements(isReady) {
 		m.state.Add(lifecycle.Retired)
 	}
 	if m.state.Has(lifecycle.Retired) {
@@ -212,7 +214,7 @@ func (m *membership) repair() {
 // handoff must transfer whatever still differs at the freeze. It also does while the member lacks many
 // records, for which it can sign no state.
 func (m *membership) startRepairSession() {
-	if m.state.Has(lifecycle.Stopped) || !m.state.Has(lifecycle.CaughtUp) || m.promised != nil || m.state.Has(lifecycle.Retired) {
+	if !m.state.Has(lifecycle.CaughtUp) || m.state.Has(lifecycle.Promised|lifecycle.Retired|lifecycle.Stopped) {
 		return
 	}
 	m.runRepair(&m.repairer, m.view, func(newerCount int) {

@@ -152,7 +152,8 @@ func (l *learner) buildSource() (*ring.Config, statesync.Scope) {
 func (l *learner) tick() {
 	prefix := l.source.config.Prefix
 	hasJoined := slices.ContainsFunc(l.manager.memberships, func(m *membership) bool {
-		return m.state.Has(lifecycle.CaughtUp) && m.config.Prefix.Covers(prefix) && m.config.Supersedes(l.source.config.Ref)
+		return m.state.Has(lifecycle.CaughtUp) && m.config.Prefix.Covers(prefix) &&
+			m.config.Supersedes(l.source.config.Ref)
 	})
 	if hasJoined || l.env.Now()-l.renewedAt > l.timing.batch {
 		l.log("learner stopped", "has_joined", hasJoined)

@@ -39,6 +39,11 @@ func (m *membership) retireIfReplaced() {
 	}
 }
 
+// needsCatchUp reports whether the member has restarted since its takeover, and may run from an old disk.
+func (m *membership) needsCatchUp() bool {
+	return m.state.Has(lifecycle.TookOver) && !m.state.Has(lifecycle.CaughtUp)
+}
+
 // isOpen reports whether the member may vote on a successor.
 func (m *membership) isOpen() bool { return m.state.GetStage() == lifecycle.StageActive }
 

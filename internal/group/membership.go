@@ -184,7 +184,7 @@ func (s *services) tryStartInterval(last *time.Duration, interval time.Duration)
 func (m *membership) checkForNewerConfiguration() {
 	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
 	isIsolated := m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
-	if (isSlow || isIsolated || m.state.Has(lifecycle.TookOver) && !m.state.Has(lifecycle.CaughtUp)) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
+	if (isSlow || isIsolated || m.needsCatchUp()) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
 		m.manager.learnCurrentConfig(m.config.Prefix)
 	}
 }

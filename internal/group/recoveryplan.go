@@ -57,7 +57,8 @@ func (m *membership) isFailedRecovery(v *view) bool {
 // holdsPredecessorState reports whether the proven recovery v can stand for the earlier orders that it replaces.
 // Its proof has stopped them, and enough of its members for a takeover, the local one included, have their records.
 func (v *view) holdsPredecessorState() bool {
-	return v.proof != nil && (v.member == nil || v.member.state.Has(lifecycle.TookOver)) && v.pool.ListSigners(v.buildReadyClaim()).Count() >= v.order.Threshold(v.config)
+	return v.proof != nil && (v.member == nil || v.member.state.Has(lifecycle.TookOver)) &&
+		v.pool.ListSigners(v.buildReadyClaim()).Count() >= v.order.Threshold(v.config)
 }
 
 // standsForOmitted reports whether successor relies on the proven recovery v for earlier recoveries that it leaves out.
@@ -82,7 +83,8 @@ func (v *view) standsForOmitted(successor *view) bool {
 // merge for good and has not retired for it, which is all that a promise there would say.
 func (m *membership) listViableSuccessors() []*view {
 	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool {
-		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared && !m.state.Has(lifecycle.Retired) && v.member == nil && m.manager.isDropped(v.config.Ref)
+		isSuperseded := v.config.Origin == ring.OriginMerge && m.config.MergePrepared &&
+			!m.state.Has(lifecycle.Retired) && v.member == nil && m.manager.isDropped(v.config.Ref)
 		return v.config.Origin == ring.OriginMergeRelease || isSuperseded
 	})
 }

@@ -42,10 +42,12 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 	}
 	if isTakeover(scope) {
 		v := g.views[successor]
-		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v || !m.state.Has(lifecycle.TookOver) && m.standsForOmitted(v) {
+		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v ||
+			!m.state.Has(lifecycle.TookOver) && m.standsForOmitted(v) {
 			return statesync.SourceRefused
 		}
-	} else if !m.state.Has(lifecycle.TookOver) || m.state.Has(lifecycle.Retired) || m.promised != nil || len(m.successors) > 0 && successor != source {
+	} else if !m.state.Has(lifecycle.TookOver) || m.state.Has(lifecycle.Promised|lifecycle.Retired) ||
+		len(m.successors) > 0 && successor != source {
 		return statesync.SourceRefused
 	}
 	if m.state.Has(lifecycle.CaughtUp) {

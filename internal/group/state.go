@@ -68,7 +68,8 @@ func (m *membership) save() { m.writeState(buildMembershipStateName(m.hash), m.b
 
 func (m *membership) buildSaved() *savedMembership {
 	saved := &savedMembership{
-		own: m.describe(), activation: m.activation, ready: m.state.Has(lifecycle.TookOver), retired: m.state.Has(lifecycle.Retired),
+		own: m.describe(), activation: m.activation, ready: m.state.Has(lifecycle.TookOver),
+		retired:   m.state.Has(lifecycle.Retired),
 		agreement: m.agreement.GetState(), recoveryPlans: m.recoveryPlans,
 	}
 	for _, successor := range m.successors {

@@ -43,9 +43,11 @@ func (g *Manager) Statuses() (statuses []Status) {
 		if m.proof != nil {
 			statuses = append(statuses, Status{
 				Config: m.config, Slot: m.slot, State: m.state.GetStage().String(),
-				Ready: m.state.Has(lifecycle.CaughtUp), Active: m.isActive(), Frozen: len(m.successors) > 0 || m.promised != nil,
+				Ready: m.state.Has(lifecycle.CaughtUp), Active: m.isActive(),
+				Frozen:  m.state.Has(lifecycle.Frozen | lifecycle.Promised),
 				Retired: m.state.GetStage() == lifecycle.StageRetired, Stalled: m.stalled,
-				IsJoint: m.getVotePermission().Write == lifecycle.WriteJoint, Suspects: g.detector.ListSuspects(m.config),
+				IsJoint:  m.getVotePermission().Write == lifecycle.WriteJoint,
+				Suspects: g.detector.ListSuspects(m.config),
 			})
 		}
 	}

@@ -151,7 +151,9 @@ func (m *membership) finishTakeover() {
 	m.state.Add(lifecycle.TookOver)
 	m.hasTakenOver = true
 	m.log("ready")
-	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool { return v.member != nil && v.member.state.Has(lifecycle.CaughtUp) })
+	isContinuing := slices.ContainsFunc(m.predecessors, func(v *view) bool {
+		return v.member != nil && v.member.state.Has(lifecycle.CaughtUp)
+	})
 	if m.store.IsNew() || isContinuing {
 		m.state.Add(lifecycle.CaughtUp)
 	}

@@ -34,7 +34,8 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (select
 			continue
 		}
 		// Of two that answer, the older one has not retired, so the newer one may lack a ready quorum.
-		if !found || m.config.Ref == preferred || selected.Config.Ref != preferred && m.config.Compare(selected.Config.Ref) < 0 {
+		if !found || m.config.Ref == preferred ||
+			selected.Config.Ref != preferred && m.config.Compare(selected.Config.Ref) < 0 {
 			selected, found = m.describeVotes(permission), true
 		}
 	}

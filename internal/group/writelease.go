@@ -45,8 +45,8 @@ func (m *membership) renewWriteLease() {
 	m.env.After(delay, m.requestMemberLeases)
 }
 
-// revokeLeaseIfCutOff interrupts the member as soon as it notices an isolation, and again when that ends. The bound of the
-// fence does not depend on it, but a group that meets again between two silences then cannot renew its own leases.
+// revokeLeaseIfCutOff interrupts the member as soon as it notices an isolation, and again when that ends. The bound of
+// the fence does not depend on it, but a group that meets again between two silences then cannot renew its own leases.
 func (m *membership) revokeLeaseIfCutOff() {
 	isCutOff := m.config.Size()-m.detector.ListSuspects(m.config).Count() <= m.config.FaultLimit()
 	if isCutOff != m.isCutOff && !m.state.Has(lifecycle.Promised) {
@@ -87,8 +87,8 @@ func (s *services) callForLease(to ring.Contact, prefix keyspace.Prefix, onReply
 	})
 }
 
-// requestMemberLeases also asks the predecessors of a fenced member. Its own configuration may have too few members with
-// a lease, as after a merge, whose members hold that of one half.
+// requestMemberLeases also asks the predecessors of a fenced member. Its own configuration may have too few members
+// with a lease, as after a merge, whose members hold that of one half.
 func (m *membership) requestMemberLeases() {
 	if m.state.Has(lifecycle.Stopped) || m.leases.Covers(m.config.Prefix, m.timing.leaseMargin) {
 		return
@@ -132,5 +132,6 @@ func (s *services) requestGroupLease(config *ring.Config, prefix keyspace.Prefix
 }
 
 func (g *Manager) handleWriteLeaseRequest(request *rpc.Request, m *message.WriteLeaseRequest) {
-	request.Reply(&message.WriteLeaseReply{IsGranted: g.leases.Covers(m.Prefix, 0), LastReset: g.network.Resets.GetLastNumber()})
+	isGranted := g.leases.Covers(m.Prefix, 0)
+	request.Reply(&message.WriteLeaseReply{IsGranted: isGranted, LastReset: g.network.Resets.GetLastNumber()})
 }

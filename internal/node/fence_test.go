@@ -30,7 +30,9 @@ var interruptions = map[string]func(n *testNetwork, peers []*testPeer) (resume f
 	"isolation": func(n *testNetwork, peers []*testPeer) func() {
 		isIsolated := true
 		n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
-			if !isIsolated || !slices.ContainsFunc(peers, func(peer *testPeer) bool { return peer.Host == sender || peer.Host.Address() == packet.To }) {
+			if !isIsolated || !slices.ContainsFunc(peers, func(peer *testPeer) bool {
+				return peer.Host == sender || peer.Host.Address() == packet.To
+			}) {
 				n.Deliver(virtual.DefaultDelay, packet)
 			}
 		})
@@ -56,8 +58,8 @@ func startResettableGroup(t *testing.T, groupSize int, adjust ...func(*ring.Timi
 	})}
 }
 
-// resetAndStopOthers resets the only range while the peers in gone are silent, and opens it as soon as the fence allows.
-// It then stops every process that knows the reset, so that nobody can tell those peers.
+// resetAndStopOthers resets the only range while the peers in gone are silent, and opens it as soon as the fence
+// allows. It then stops every process that knows the reset, so that nobody can tell those peers.
 func (n *testNetwork) resetAndStopOthers(gone []*testPeer) (others []*testPeer) {
 	loader := n.SignReset(nil, keyspace.Prefix{}, 1)
 	loader.Publish()
@@ -93,7 +95,8 @@ func (n *testNetwork) requireNoWrite() {
 	require.Error(n.T, n.Put(cluster.BuildName(0)), "the old group has saved a write")
 }
 
-// startGroupBesideSpares returns a network that has enough spare peers for a second group, and the members of the first.
+// startGroupBesideSpares returns a network that has enough spare peers for a second group, and the members of the
+// first.
 func startGroupBesideSpares(t *testing.T, groupSize int) (*testNetwork, []*testPeer) {
 	n := startResettableGroup(t, groupSize, cluster.DisableRotation)
 	n.AddPeers(groupSize)
@@ -265,7 +268,8 @@ func (t uninformedTransport) SetHandler(handler func(*rpc.Request)) {
 
 func TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite(t *testing.T) {
 	slowtest.Skip(t)
-	for _, start := range []string{"plain", "restarted", "unreachable at first", "reached by one peer", "reached by one peer and restarted", "paused", "suspended"} {
+	for _, start := range []string{"plain", "restarted", "unreachable at first", "reached by one peer",
+		"reached by one peer and restarted", "paused", "suspended"} {
 		t.Run(start, func(t *testing.T) { checkSupervisorFromItsKey(t, start) })
 	}
 }

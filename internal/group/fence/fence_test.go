@@ -58,7 +58,8 @@ func TestMergedRangeNeedsTheLeasesOfBothHalves(t *testing.T) {
 }
 
 func TestPauseRevokesLeasesAndPendingRequests(t *testing.T) {
-	for name, stop := range map[string]func(*virtual.Host){"pause": (*virtual.Host).Pause, "suspend": (*virtual.Host).Suspend} {
+	stops := map[string]func(*virtual.Host){"pause": (*virtual.Host).Pause, "suspend": (*virtual.Host).Suspend}
+	for name, stop := range stops {
 		network, host, leases := newLeases()
 		request := leases.StartRequest()
 		leases.Add(request, whole)
