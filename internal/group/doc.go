@@ -40,6 +40,9 @@
 //
 // # Recovery
 //
+// A stalled group plans in recoveryplan.go, requests in recovery.go and promises in promise.go. It names
+// its orderer in orderer.go. As the arbiter of the range before it, a group orders in arbiter.go and earlyorder.go.
+//
 // A plan replaces the stalled configuration and every later one that its signer knows: decided
 // successors, the other half of a merge, and earlier orders. A member promises only to an order that
 // replaces all of those. Survivors cannot tell whether the missing members of an ordered successor

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -78,22 +78,23 @@ func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing
 	n.RequireAllSaved()
 }
 
-// A confirmed copy has created the ring. The original has never run, so it equals the directory of a new network.
-func TestKnownBugOriginalOfAConfirmedCopyCreatesASecondRing(t *testing.T) {
-	n := startNetwork(t, 4, 4, 0)
-	cluster.CrashPeers(n.Peers)
-	n.SupervisorDisk = n.createSupervisorDirectory()
-	n.RestartSupervisor()
-	n.AddPeers(4)
-	hasSecondRing := n.waitForGenesis(n.Peers[4:])
-	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) {
-		require.False(t, hasSecondRing, "a second ring exists")
-	}, func() {
-		// The first ring keeps its records.
-		cluster.CrashPeers(n.Peers[4:])
-		n.SupervisorHost.Kill()
-		n.RestartPeers(n.Peers[:4])
-		n.RunFor(time.Minute)
-		n.RequireAllSaved()
-	})
+// A copy of the directory has created the ring, which takes a reset. The original has never run, so it equals the directory
+// of a new network, and only the network file shows that it is none.
+func TestOriginalOfACopyCreatesASecondRingOnlyFromAnOutdatedNetworkFile(t *testing.T) {
+	for name, hasNewestFile := range map[string]bool{"newest file": true, "outdated file": false} {
+		t.Run(name, func(t *testing.T) {
+			n := cluster.Start(t, cluster.Options{PeerCount: 4, GroupSize: 4, RootKey: cluster.RootKey.ID()})
+			resets := n.Reset(nil, keyspace.Prefix{}, 0).Resets
+			cluster.CrashPeers(n.Peers)
+			if hasNewestFile {
+				n.Parameters.Resets = resets
+			}
+			original := &testNetwork{n}
+			n.SupervisorDisk = original.createSupervisorDirectory()
+			n.RestartSupervisor()
+			n.AddPeers(4)
+			require.Equal(t, !hasNewestFile, original.waitForGenesis(n.Peers[4:]))
+			require.Equal(t, hasNewestFile, len(n.Supervisor.Proofs()) == 0)
+		})
+	}
 }
