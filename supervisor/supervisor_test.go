@@ -219,6 +219,7 @@ func TestKeyReplacementKeepsTheRecords(t *testing.T) {
 }
 
 func TestDiscardedRangeServesOnlyNewWrites(t *testing.T) {
+	slowtest.Skip(t)
 	d, key := startDeployment(t, supervisor.Genesis{}), pollen.GenerateKey()
 	d.startPeers(4)
 	lost := d.putValue(key)

@@ -97,7 +97,8 @@ func suggestRepair(p *healthProbe) string {
 		"No recovery is automatic from fewer than %d members. If the missing disks are gone, read the risk in docs/operations.md and run: "
 	switch prefix := p.config.Prefix; {
 	case p.answerCount >= p.config.Majority():
-		return fmt.Sprintf("Wait for the automatic recovery. If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", prefix)
+		return fmt.Sprintf("Wait for the automatic recovery, which in a public network needs %d running peers. "+
+			"If there is none within minutes, rule out a partition and run: pollen ring recover '%s'", p.config.Quorum(), prefix)
 	case p.answerCount >= p.config.MinPromises():
 		return fmt.Sprintf(restart+"pollen ring recover '%s' --promises %d", p.config.Majority(), prefix, p.answerCount)
 	default:

@@ -98,6 +98,10 @@ func (s *Supervisor) findResetEra(prefix keyspace.Prefix) (uint16, error) {
 
 // sampleFirstConfig runs onDone with a draft, unless a sample of prefix is in progress: that request was a retransmission.
 func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring.Config, error)) {
+	if started, _ := s.groups.findOverlapping(prefix); len(started) > 0 {
+		onDone(nil, fmt.Errorf("the reset has already started %s", started[0].ref))
+		return
+	}
 	if !s.maySampleForReset() {
 		onDone(nil, fmt.Errorf("%w: the registry is still filling", ErrTooFewPeers))
 		return

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 )
@@ -27,6 +28,10 @@ func TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore(t *testing.T) 
 	frozen.joint = &replica.Joint{Keys: map[keyspace.Key]bool{{1}: true}}
 	require.True(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}))
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{1}))
+
+	manager.sealed = []*sealedMembership{{savedMembership: &savedMembership{own: &message.Description{Succession: ring.Succession{Config: new(ring.Config)}}}}}
+	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "the loader of a reset may not have read the key yet")
+	manager.sealed = nil
 
 	successor.state = lifecycle.TookOver
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "the member may have acknowledged the key in the successor")

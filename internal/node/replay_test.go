@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -244,7 +245,9 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 	r.exerciseWatchChecks()
 	r.exerciseDivergentHandoff()
 	r.exerciseMembership()
-	r.replayRequests(listRequestTypes(t, "../*/*.go"))
+	// TestReplayedRequestsOfALoaderChangeNothing in package reset has the others.
+	isFromLoader := func(name string) bool { return slices.Contains([]string{"ResetRequest", "Seal", "Load", "Open"}, name) }
+	r.replayRequests(slices.DeleteFunc(listRequestTypes(t, "../*/*.go"), isFromLoader))
 }
 
 // replayRequests delivers every recorded datagram again. They must include a request of each of expectedTypes.

@@ -183,3 +183,18 @@ func TestConfigWithADuplicateMemberIsMalformed(t *testing.T) {
 	config.Members[9] = config.Members[3]
 	require.ErrorContains(t, wire.Decode(wire.Encode(config), new(ring.Config)), "duplicate member")
 }
+
+func TestMembersOfAReplacedGroupCannotTakeTheNumberOfItsReset(t *testing.T) {
+	lower := keyspace.Prefix{}.Extend(0, 1)
+	old := buildConfig(lower, 1, ring.OriginGenesis)
+	next := buildConfig(lower, 2, ring.OriginChange, old)
+	next.Generation = 7 << 32
+	proof := ring.Countersign(supervisorKey, old).Extend(ring.Step{Config: next, Certificate: certifyClaim(old, ring.ClaimPrecommit, next.Hash(), 43)})
+	verifyAfterReset := func(prefix keyspace.Prefix) error {
+		informed := *network
+		informed.Resets = &ring.ResetList{Resets: []ring.Reset{{Number: 7, Ranges: []ring.ResetRange{{Prefix: prefix}}}}}
+		return proof.Verify(&informed)
+	}
+	require.ErrorIs(t, verifyAfterReset(lower), ring.ErrUnproven)
+	require.NoError(t, verifyAfterReset(lower.Sibling()), "a merge takes the number of the other half")
+}
