@@ -40,7 +40,12 @@ func (p *progressLine) drawUntilStopped() {
 		case <-time.After(progressLineInterval):
 			line := fmt.Sprintf("%s (%s)", p.text.Load(), time.Since(startedAt).Round(time.Second))
 			width = max(width, len(line))
-			fmt.Fprintf(os.Stderr, "%-*s\r", width, line)
+			// A line that wraps could not be overwritten.
+			columnCount, _, err := term.GetSize(int(os.Stderr.Fd()))
+			if err == nil && columnCount > 1 {
+				width = min(width, columnCount-1)
+			}
+			fmt.Fprintf(os.Stderr, "%-*.*s\r", width, width, line)
 		}
 	}
 }

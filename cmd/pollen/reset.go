@@ -150,13 +150,15 @@ func runLoader(ctx context.Context, network *pollen.Network, options loader.Opti
 	}
 	progress := startProgressLine(string(loader.StepSurvey))
 	defer progress.stop()
-	reported := map[loader.Progress]bool{}
+	reported := map[string]bool{}
 	options.OnProgress = func(p loader.Progress) {
 		text := fmt.Sprintf("%s: %s", p.Prefix, p.Step)
+		if p.Cause != "" {
+			text += " (" + p.Cause + ")"
+		}
 		progress.setText(fmt.Sprintf("%d of %d groups, %d entries; %s", p.FinishedCount, p.GroupCount, p.LoadedCount, text))
-		step := loader.Progress{Prefix: p.Prefix, Step: p.Step}
-		if !progress.isShown && !reported[step] {
-			reported[step] = true
+		if !progress.isShown && !reported[text] {
+			reported[text] = true
 			printProgress("%s", text)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 // The supervisor samples the first configurations of a reset and countersigns them, but remembers nothing that the
 // reset depends on: the loader chooses one draft for each range, and the sealed members record which one may open.
 
+var errRefilling = fmt.Errorf("%w: the registry is still filling", ErrTooFewPeers)
+
 // applyResets removes the groups that the resets of the network have invalidated.
 func (s *Supervisor) applyResets() {
 	if s.network.Resets == nil {
@@ -54,6 +56,10 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		s.store.Sync(func() { request.Reply(reply) })
 	}
 	switch {
+	case m.Step == message.ResetCheckReady && s.maySampleForReset(m.Prefix.Length > 0):
+		request.Reply(&message.ResetReply{})
+	case m.Step == message.ResetCheckReady:
+		request.Reply(&message.ResetReply{Refusal: errRefilling.Error()})
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
 		request.Reply(&message.ResetReply{Refusal: fmt.Sprintf("the sender is not the loader of the latest reset of %s", m.Prefix)})
 	case m.Step == message.ResetListSealed:
@@ -102,8 +108,9 @@ func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring
 		onDone(nil, fmt.Errorf("the reset has already started %s", started[0].ref))
 		return
 	}
-	if !s.maySampleForReset() {
-		onDone(nil, fmt.Errorf("%w: the registry is still filling", ErrTooFewPeers))
+	hasServingGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < s.network.Resets.GetLastNumber() })
+	if !s.maySampleForReset(hasServingGroup) {
+		onDone(nil, errRefilling)
 		return
 	}
 	if s.sampledResets[prefix] {
@@ -117,9 +124,8 @@ func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring
 }
 
 // maySampleForReset reports whether the registry is complete. A refill ends only beside serving groups, whose members can be probed.
-func (s *Supervisor) maySampleForReset() bool {
+func (s *Supervisor) maySampleForReset(hasServingGroup bool) bool {
 	firstAt := s.refill.firstRegistrationAt
-	hasServingGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < s.network.Resets.GetLastNumber() })
 	return !s.refill.isActive || !hasServingGroup && firstAt != 0 && s.env.Now()-firstAt > s.network.Timing.Lease/2+s.network.Timing.Probation
 }
 

@@ -79,6 +79,7 @@ type Step string
 // The steps, in their order. Those from StepSeal on run once for each new group.
 const (
 	StepSurvey  Step = "asking the members"
+	StepCheck   Step = "waiting until the supervisor is ready"
 	StepSign    Step = "signing the reset"
 	StepPublish Step = "waiting for the supervisor to store the reset"
 	StepSeal    Step = "sealing the old members"
@@ -95,6 +96,8 @@ const (
 type Progress struct {
 	Step   Step
 	Prefix keyspace.Prefix
+	// Cause, if set, says why the step is repeated.
+	Cause string
 	// FinishedCount of the GroupCount new groups of the round are finished. LoadedCount is the number of their records.
 	FinishedCount, GroupCount, LoadedCount int
 }
@@ -205,7 +208,7 @@ func (l *loader) publishResets(list *ring.ResetList) {
 			l.Env.After(0, onDone)
 			return
 		}
-		l.retryStep(StepPublish, func(onResult func(error)) {
+		l.retryStep(StepPublish, r.prefix, func(onResult func(error)) {
 			l.driver.Publish(r.prefix, func(sealed []*ring.Proof, err error) {
 				l.plan.addProofs(sealed)
 				onResult(err)
@@ -270,7 +273,7 @@ func (l *loader) reportStep(step Step, prefix keyspace.Prefix) {
 }
 
 // retryStep repeats attempt until it succeeds, a later reset has replaced this one, or stepTimeout has passed.
-func (l *loader) retryStep(step Step, attempt func(onResult func(error)), onDone func(error)) {
+func (l *loader) retryStep(step Step, prefix keyspace.Prefix, attempt func(onResult func(error)), onDone func(error)) {
 	deadline := l.Env.Now() + stepTimeout
 	var handleResult func(error)
 	handleResult = func(err error) {
@@ -280,6 +283,9 @@ func (l *loader) retryStep(step Step, attempt func(onResult func(error)), onDone
 		case l.Env.Now() >= deadline:
 			onDone(fmt.Errorf("%w after %s of %s: %w", ErrUnavailable, stepTimeout, step, err))
 		default:
+			progress := l.progress
+			progress.Step, progress.Prefix, progress.Cause = step, prefix, err.Error()
+			l.OnProgress(progress)
 			l.Env.After(retryInterval, func() { attempt(handleResult) })
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -175,6 +176,21 @@ func TestStalledRangeBeforeAResetIsAddedUnlessItWouldLoseWrites(t *testing.T) {
 				o.requireReset(request, expected, loader.OutcomeComplete)
 			})
 		}
+	}
+}
+
+func TestRangeServesWhileARestoredSupervisorCannotSample(t *testing.T) {
+	for name, prefixes := range map[string][]keyspace.Prefix{"half": lowerHalf, "whole ring": wholeRing} {
+		t.Run(name, func(t *testing.T) {
+			o := startOperator(t, 24, 1)
+			o.file.Bootstrap = []ring.Contact{{Address: o.Peers[0].Host.Address()}}
+			o.RestoreSupervisor(store.Snapshot{})
+			var signedAt time.Duration
+			o.runAtStep(loader.StepSign, func() { signedAt = o.Now() })
+			require.NoError(t, o.runReset(loader.Request{Prefixes: prefixes}))
+			require.Less(t, o.Now()-signedAt, 30*time.Second)
+			o.RequireAllSaved()
+		})
 	}
 }
 

@@ -131,7 +131,26 @@ func (l *loader) surveyRanges(known *ring.ResetList, added []keyspace.Prefix, on
 			l.finish(err)
 			return
 		}
-		l.addStalledRanges(known, removeCoveredRanges(ranges), func(extended []plannedRange, _ []Result) { onDone(extended) })
+		l.waitUntilSupervisorIsReady(polled, func() {
+			l.addStalledRanges(known, removeCoveredRanges(ranges), func(extended []plannedRange, _ []Result) { onDone(extended) })
+		})
+	})
+}
+
+// waitUntilSupervisorIsReady keeps a range that serves from being sealed while no new group can be sampled for it.
+func (l *loader) waitUntilSupervisorIsReady(polled []surveyed, onReady func()) {
+	isServing := func(s surveyed) bool { return s.route != nil && s.servingCount >= s.route.Config().Quorum() }
+	if !slices.ContainsFunc(polled, isServing) {
+		onReady()
+		return
+	}
+	checkReady := func(onResult func(error)) { l.driver.CheckReady(l.Prefixes[0], onResult) }
+	l.retryStep(StepCheck, l.Prefixes[0], checkReady, func(err error) {
+		if err != nil {
+			l.finish(err)
+			return
+		}
+		onReady()
 	})
 }
 

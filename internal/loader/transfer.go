@@ -202,7 +202,7 @@ func (t *transfer) sampleGroup() {
 		t.startGroup(saved, err)
 		return
 	}
-	t.retryStep(StepSample, func(onResult func(error)) {
+	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
 		t.driver.SampleGroup(t.prefix, func(draft *ring.Config, err error) {
 			saved = draft
 			onResult(err)
@@ -221,7 +221,7 @@ func (t *transfer) startGroup(draft *ring.Config, err error) {
 		return
 	}
 	t.reportStep(StepStart, t.prefix)
-	t.retryStep(StepStart, func(onResult func(error)) {
+	t.retryStep(StepStart, t.prefix, func(onResult func(error)) {
 		t.driver.StartGroup(draft, func(first *ring.Proof, err error) {
 			t.first = first
 			onResult(err)

@@ -97,6 +97,8 @@ const (
 	ResetSample
 	// ResetStart asks the supervisor to countersign Draft, and to tell its members.
 	ResetStart
+	// ResetCheckReady asks whether the supervisor could sample groups after a reset of Prefix. Anyone may ask.
+	ResetCheckReady
 )
 
 // ResetRequest asks the supervisor for its part in a reset. The reply is a ResetReply.

@@ -88,6 +88,17 @@ func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*mes
 	})
 }
 
+// CheckReady fails while the supervisor could not sample the groups of a reset of prefix. It needs no reset.
+func (d *Driver) CheckReady(prefix keyspace.Prefix, onDone func(error)) {
+	request, options := &message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}, rpc.CallOptions{Timeout: callTimeout}
+	rpc.Call(d.transport, d.network.Supervisor, request, options, func(reply *message.ResetReply, err error) {
+		if err == nil && reply.Refusal != "" {
+			err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
+		}
+		onDone(err)
+	})
+}
+
 // Publish has the supervisor store the resets. onDone receives the invalidated configurations of prefix that it knows.
 func (d *Driver) Publish(prefix keyspace.Prefix, onDone func(sealed []*ring.Proof, err error)) {
 	d.callSupervisor(&message.ResetRequest{Step: message.ResetListSealed, Prefix: prefix}, func(reply *message.ResetReply, err error) {
