@@ -70,7 +70,7 @@ type roundResult struct {
 	base *record.Record
 	// isLatest says that a quorum holds the records themselves, and knows of no higher write.
 	isLatest bool
-	// time is set with message.WriteTerms.NeedsTime, unless the clocks disagree after the send of records.
+	// time is set with message.WriteTerms.NeedsTime.
 	time timeSample
 }
 
@@ -185,7 +185,7 @@ func (r *round) hasExpired() bool {
 	return !r.liveTime.time.IsZero() && expiresBetween(r.write.Records, time.Time{}, r.liveTime.extrapolate(r.client.readClocks()))
 }
 
-// finishIfAccepted waits for more votes than a quorum if a prepare needs the time, and their clocks disagree.
+// finishIfAccepted waits for more votes than a quorum if their clocks disagree, unless the records are stored and seem live.
 func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	if !t.IsDecisive(r.listAccepting(t)) {
 		return false
@@ -193,12 +193,10 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	c, first, result := r.client, r.write.Records[0], roundResult{base: r.base, isLatest: t.IsDecisive(t.ListLatest())}
 	if r.write.NeedsTime {
 		median := t.FindMedianTime(t.Filter((*message.Vote).IsAcknowledgement))
-		switch {
-		case median.IsUsable():
-			result.time = c.buildTimeSample(median, r.startedAt)
-		case first.Role != record.RoleRecord || r.hasExpired():
+		if !median.IsUsable() && (first.Role != record.RoleRecord || expiresBetween(r.write.Records, time.Time{}, median.Time)) {
 			return false
 		}
+		result.time = c.buildTimeSample(median, r.startedAt)
 	}
 	r.call.Succeed(t)
 	median, age := result.time.median.Time, result.time.getDuration()
