@@ -30,10 +30,11 @@ type Result struct {
 	RolledBack int `json:"rolled_back"`
 	// FalseNotFound counts not-found answers after a saved write, and false reports of a deletion or an expiry.
 	FalseNotFound int `json:"false_not_found"`
-	// ConflictingAcks counts additional records that were saved under one key and sequence number.
+	// ConflictingAcks counts additional records that were saved under one key and sequence number,
+	// except by overlapping puts of different clients.
 	ConflictingAcks int `json:"conflicting_acks"`
 	// LostWrites counts audited keys whose newest saved write no audit lookup returned, and writes that
-	// were saved below an earlier write that was saved, or that their own client had sent.
+	// were saved below an earlier write of any client, whatever its outcome.
 	LostWrites int `json:"lost_writes"`
 	// Unanswered counts lookups without a result within the timeout.
 	Unanswered int `json:"unanswered"`

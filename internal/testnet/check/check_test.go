@@ -53,6 +53,7 @@ func TestStreamCountsPlantedViolations(t *testing.T) {
 	}
 	setDeleted, setExpired := func(e *history.Entry) { e.Deleted = true }, func(e *history.Entry) { e.Expired = true }
 	setWatch := func(e *history.Entry) { e.Watch = true }
+	setOtherClient := func(e *history.Entry) { e.Client = "other" }
 	deletion := modify(makePut(70, 80, history.Saved, 4, "dd"), setDeleted)
 	revocation := modify(makePut(70, 80, history.Saved, math.MaxUint64, "ff"), setDeleted)
 	expiring := modify(makePut(70, 80, history.Saved, 4, "dd"), func(e *history.Entry) { e.Expiry = &history.Expiry{Earliest: 100, Latest: 110} })
@@ -71,6 +72,9 @@ func TestStreamCountsPlantedViolations(t *testing.T) {
 		"concurrent write saved below":      {entries{makePut(15, 45, history.Saved, 0, "dd")}, Result{}},
 		"lost update":                       {entries{makePut(61, 62, history.Saved, 5, "ee"), makePut(63, 64, history.Saved, 4, "dd")}, Result{LostWrites: 1}},
 		"failed write outranks a later one": {entries{makePut(61, 62, history.Unknown, 5, "ee"), makePut(63, 64, history.Saved, 4, "dd")}, Result{LostWrites: 1}},
+		"failed write of another client":    {entries{modify(makePut(61, 62, history.Unknown, 5, "ee"), setOtherClient), makePut(63, 64, history.Saved, 4, "dd")}, Result{LostWrites: 1}},
+		"tie of overlapping clients":        {entries{modify(makePut(30, 41, history.Saved, 2, "dd"), setOtherClient)}, Result{}},
+		"tie of consecutive clients":        {entries{modify(makePut(41, 42, history.Saved, 2, "dd"), setOtherClient)}, Result{ConflictingAcks: 1}},
 		"deletion":                          {entries{deletion, modify(makeGet("a", 81, 82, history.NotFound, 4, "dd"), setDeleted)}, Result{}},
 		"revocation":                        {entries{revocation, modify(makeGet("a", 81, 82, history.NotFound, math.MaxUint64, "ff"), setDeleted)}, Result{}},
 		"value after a revocation":          {entries{revocation, makeGet("a", 81, 82, history.OK, 3, "cc")}, Result{RolledBack: 1}},

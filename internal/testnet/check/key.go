@@ -119,30 +119,35 @@ func (c *keyChecker) addViolation(counter *int, o *operation, kind, detail strin
 
 func (c *keyChecker) checkPuts(operations []operation) {
 	firstSaved, isSaved := map[uint64]*operation{}, map[version]bool{}
-	sentByClient := map[unique.Handle[string]]watermark{}
+	var sent watermark
 	for index := range operations {
 		put := &operations[index]
 		if first := c.firstPuts[put.version]; put.isPut && (first == nil || put.start < first.start) {
 			c.firstPuts[put.version] = put
 		}
-		// A client cannot outrank its own failed revocation.
+		// No write can outrank a failed revocation.
 		if put.isPut && !put.isRevocation() {
-			sentByClient[put.client] = sentByClient[put.client].add(put)
+			sent = sent.add(put)
 		}
 		// A record may be saved again, except after a revocation.
 		if newer := c.findNewer(c.saved, put); put.outcome.Value() != history.Saved || isSaved[put.version] && (newer == nil || !newer.isRevocation()) {
 			continue
 		}
-		if newer := cmp.Or(c.findNewer(c.saved, put), c.findNewer(sentByClient[put.client], put)); newer != nil {
+		if newer := cmp.Or(c.findNewer(c.saved, put), c.findNewer(sent, put)); newer != nil {
 			c.addViolation(&c.result.LostWrites, put, "lost", fmt.Sprintf("saved %v after %v wrote %v", put.version, newer.origin, newer.version))
 		}
 		isSaved[put.version], c.saved = true, c.saved.add(put)
-		if first := firstSaved[put.sequence]; first != nil && first.version != put.version {
+		if first := firstSaved[put.sequence]; first != nil && first.version != put.version && !c.mayTie(first, put) {
 			c.addViolation(&c.result.ConflictingAcks, put, "conflicting acks", fmt.Sprintf("saved %v, but %v saved %v", put.version, first.origin, first.version))
 		} else {
 			firstSaved[put.sequence] = put
 		}
 	}
+}
+
+// mayTie reports whether two puts, in order of their end, may have drawn one sequence.
+func (c *keyChecker) mayTie(first, second *operation) bool {
+	return first.client != second.client && !c.precedes(first, second)
 }
 
 func (c *keyChecker) isForged(lookup *operation) bool {
