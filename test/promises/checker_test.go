@@ -29,6 +29,8 @@ const (
 	// outcomeRevoked is a write that was refused because its name is revoked.
 	outcomeRevoked outcome = "revoked"
 	outcomeInvalid outcome = "invalid"
+	// outcomeConditionFailed is status 412 or exit code 5.
+	outcomeConditionFailed outcome = "precondition_failed"
 	// outcomeAborted is a connection error: the client's own daemon was down.
 	outcomeAborted outcome = "aborted"
 	// outcomeUnexpected is any other response.
@@ -57,6 +59,11 @@ type operation struct {
 	IsForged, IsAudit bool
 	// IsPresigned marks a write whose sequence the test chose, and HasNoEffect one whose error rules out an effect.
 	IsPresigned, HasNoEffect bool
+	// HasNextSequence marks a presigned write that began by asking its daemon for the sequence.
+	HasNextSequence bool
+	// IsConditional marks a write that may replace only the version Base.
+	IsConditional bool
+	Base          version
 	// IsEvent marks an event of a watch. Client then names the stream, and Start is its request.
 	IsEvent bool
 	// IsQuorumRead marks a get with ?quorum=true, and IsStaged a write with ?wait=stored. Neither
@@ -137,6 +144,7 @@ func checkHistory(h history) (violations []violation) {
 		h.checkExpiry(o, operationsByName[o.Name], report)
 		checkOrder(o, operationsByName[o.Name], report)
 		checkRevocation(o, operationsByName[o.Name], report)
+		checkCondition(o, operationsByName[o.Name], report)
 		checkEventOrder(o, operationsByName[o.Name], report)
 		checkWriteEffect(o, operationsByName[o.Name], report)
 	}
@@ -157,7 +165,8 @@ func (h history) checkOutcome(o operation, report reportFunc) {
 	}
 	hasExpired := o.IsWrite && !o.IsPresigned && o.ExpiresAt != 0 && h.StartedAt.Add(o.End).Unix() >= o.ExpiresAt
 	switch {
-	case o.Outcome == outcomeUnexpected, o.Outcome == outcomeInvalid && !o.IsForged && !hasExpired:
+	case o.Outcome == outcomeUnexpected, o.Outcome == outcomeInvalid && !o.IsForged && !hasExpired,
+		o.Outcome == outcomeConditionFailed && !o.IsConditional:
 		report("API", "the response is not documented for this request")
 	case o.isSaved() && hadNoQuorum:
 		report("P1", "saved while less than a majority was reachable")
@@ -255,20 +264,36 @@ func checkWriteEffect(o operation, sameKey []operation, report reportFunc) {
 		return // checkAuthenticity and checkOrder cover these.
 	}
 	failed := sameKey[index]
-	// A superseded record can be on some members, so it can appear if the newer one is not saved either.
-	if failed.HasNoEffect && (failed.Outcome != outcomeSuperseded && failed.Outcome != outcomeRevoked || o.IsAudit) {
+	if failed.HasNoEffect {
 		report("write", "the error of this write ruled out an effect: %+v", failed)
 	}
 	for _, other := range sameKey {
 		switch {
 		case other.isAnswer() && other.Value == o.Value && other.Version != o.Version:
 			report("write", "one call took effect twice: %+v", other)
-		case other.isSaved() && !other.IsPresigned && other.Client == failed.Client && failed.End < other.Start && other.Version.compare(o.Version) < 0:
-			report("write", "a failed write outranks the later write of its client %+v", other)
+		case other.isSaved() && failed.End < other.Start && other.Version.compare(o.Version) < 0:
+			report("write", "a failed write outranks the later write %+v", other)
 		default:
 			continue
 		}
 		return
+	}
+}
+
+// checkCondition checks that the record of the conditional write o, if it was saved or read, skips no saved write.
+func checkCondition(o operation, sameKey []operation, report reportFunc) {
+	if !o.IsConditional {
+		return
+	}
+	index := slices.IndexFunc(sameKey, func(other operation) bool { return other.Outcome == outcomeOK && other.Value == o.Value })
+	if index < 0 {
+		return
+	}
+	written := sameKey[index].Version
+	if index = slices.IndexFunc(sameKey, func(other operation) bool {
+		return other.isSaved() && o.Base.compare(other.Version) < 0 && other.Version.compare(written) < 0
+	}); index >= 0 {
+		report("condition", "skipped the saved write %+v", sameKey[index])
 	}
 }
 
@@ -282,10 +307,16 @@ func checkRevocation(o operation, sameKey []operation, report reportFunc) {
 	}
 }
 
+// mayTie reports whether two writes may be saved with one sequence: they overlap, and a client drew it for one of them.
+func (o operation) mayTie(other operation) bool {
+	isDrawn := !o.IsPresigned || o.HasNextSequence || !other.IsPresigned || other.HasNextSequence
+	return isDrawn && o.Client != other.Client && o.overlapsInterval(interval{other.Start, other.End})
+}
+
 // checkOrder compares o with the other operations of its key.
 func checkOrder(o operation, sameKey []operation, report reportFunc) {
 	for _, other := range sameKey {
-		if o.isSaved() && other.isSaved() && o.Version.Sequence == other.Version.Sequence && o.Version != other.Version {
+		if o.isSaved() && other.isSaved() && o.Version.Sequence == other.Version.Sequence && o.Version != other.Version && !o.mayTie(other) {
 			report("P1", "another record was saved with the same sequence: %+v", other)
 		}
 		if other.End >= o.Start || o.Version.compare(other.Version) >= 0 {

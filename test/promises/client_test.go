@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os/exec"
@@ -25,11 +26,12 @@ type response struct {
 }
 
 // startRequest returns once the headers of the response have arrived.
-func (p *process) startRequest(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+func (p *process) startRequest(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, p.APIURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", "Bearer "+p.APIToken)
 	// On a reused connection, net/http would repeat a get after a restart of the daemon.
 	request.Close = true
@@ -37,7 +39,10 @@ func (p *process) startRequest(ctx context.Context, method, path string, body []
 }
 
 func (p *process) sendRequest(ctx context.Context, method, path string, body []byte) (response, error) {
-	received, err := p.startRequest(ctx, method, path, body)
+	return readResponse(p.startRequest(ctx, method, path, nil, body))
+}
+
+func readResponse(received *http.Response, err error) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
@@ -49,6 +54,7 @@ func (p *process) sendRequest(ctx context.Context, method, path string, body []b
 var outcomesByStatus = map[int]outcome{
 	http.StatusOK: outcomeOK, http.StatusGone: outcomeOK, http.StatusNotFound: outcomeNotFound,
 	http.StatusServiceUnavailable: outcomeUnavailable, http.StatusConflict: outcomeSuperseded, http.StatusBadRequest: outcomeInvalid,
+	http.StatusPreconditionFailed: outcomeConditionFailed,
 }
 
 // formatQuery returns the parameters of the request for o.
@@ -57,6 +63,8 @@ func formatQuery(o *operation, timeout time.Duration) string {
 	switch {
 	case o.IsQuorumRead:
 		query.Set("quorum", "true")
+	case o.HasNextSequence:
+		query.Set("if_newer", "succeed")
 	case o.IsStaged:
 		query.Set("wait", "stored")
 	case o.isBlob() && o.ExpiresAt != 0:
@@ -101,7 +109,7 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+healTimeout)
 	defer cancel()
 	restartCount := p.restartCount.Load()
-	received, err := p.sendRequest(ctx, method, path+"?"+formatQuery(o, timeout), body)
+	received, err := readResponse(p.startRequest(ctx, method, path+"?"+formatQuery(o, timeout), o.buildPreconditionHeader(), body))
 	if restartCount == p.restartCount.Load() {
 		o.Client = fmt.Sprintf("%s#%d", filepath.Base(p.DataDirectory), restartCount)
 	}
@@ -182,7 +190,7 @@ func (r jsonResult) copyOutcome(o *operation) {
 	switch r.Outcome {
 	case "ok", "deleted", "revoked", "expired":
 		r.copyRecord(o)
-	case "not_found", "unavailable", "invalid":
+	case "not_found", "unavailable", "invalid", "precondition_failed":
 		o.Outcome, o.Detail = outcome(r.Outcome), r.Detail
 	case "connection":
 		o.Outcome, o.Detail = outcomeAborted, r.Detail
@@ -193,7 +201,7 @@ func (r jsonResult) copyOutcome(o *operation) {
 
 // callCommand performs o in a new pollen process.
 func (n *network) callCommand(o *operation, timeout time.Duration) {
-	const exitNotFound, exitUnavailable = 3, 4
+	const exitNotFound, exitUnavailable, exitConditionFailed = 3, 4, 5
 	verb, target := "get", n.formatOwner()+"/"+o.Name
 	switch {
 	case o.IsWrite && o.IsTombstone:
@@ -204,6 +212,7 @@ func (n *network) callCommand(o *operation, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+healTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, n.pollenPath, verb, "--network", n.filePath, "--json", "--timeout", timeout.String(), target)
+	command.Args = append(command.Args, o.listPreconditionFlags()...)
 	var errorOutput strings.Builder
 	command.Stdin, command.Stderr = strings.NewReader(o.Value), &errorOutput
 	output, _ := command.Output() // The exit code is -1 if the process did not run or was killed.
@@ -212,6 +221,8 @@ func (n *network) callCommand(o *operation, timeout time.Duration) {
 	switch exitCode := command.ProcessState.ExitCode(); {
 	case exitCode == exitUnavailable:
 		o.Outcome, o.Detail = outcomeUnavailable, errorOutput.String()
+	case exitCode == exitConditionFailed:
+		o.Outcome, o.HasNoEffect = outcomeConditionFailed, true
 	case parseErr == nil && exitCode == 0 && o.IsWrite:
 		o.Outcome, o.Version = outcomeOK, version{result.Sequence, result.Hash}
 	case parseErr == nil && (exitCode == 0 && result.Outcome == "ok" || exitCode == exitNotFound && result.Outcome == "deleted"):

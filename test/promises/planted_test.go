@@ -102,6 +102,11 @@ func (h *history) revokeKey() {
 	h.copyRecord(auditGet, savedDelete)
 }
 
+// setCondition makes the write at index conditional on the version of the operation at baseIndex.
+func (h *history) setCondition(index, baseIndex int) {
+	h.Operations[index].IsConditional, h.Operations[index].Base = true, h.Operations[baseIndex].Version
+}
+
 func (h *history) getIntervals(index int) []interval {
 	return []interval{{h.Operations[index].Start, h.Operations[index].End}}
 }
@@ -157,6 +162,11 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h = buildValidHistory()
 	h.revokeKey()
 	assert.Empty(t, checkHistory(h), "a key may be revoked")
+
+	h = buildValidHistory()
+	h.setCondition(firstPut, earlyGet)
+	h.setCondition(savedDelete, secondPut)
+	assert.Empty(t, checkHistory(h), "a conditional write may skip a write that is not saved")
 }
 
 func TestCheckerFindsPlantedViolations(t *testing.T) {
@@ -168,6 +178,7 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		{"P1", "saved by a daemon that is cut off", func(h *history) { h.isolatePeer("w", secondPut) }},
 		{"P1", "replay saved", func(h *history) {
 			h.copyRecord(forgedPut, firstPut)
+			h.setFailure(getOfUnknown, outcomeAborted)
 			h.Operations[forgedPut].IsForged, h.Operations[forgedPut].Outcome = false, outcomeOK
 		}},
 		{"P1", "one sequence saved twice", func(h *history) {
@@ -244,6 +255,14 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 			h.setSequence(unknownPut, 5)
 			h.copyRecord(getOfUnknown, unknownPut)
 		}},
+		{"write", "failed put outranks the later write of another client", func(h *history) {
+			h.setSequence(unknownPut, 5)
+			h.copyRecord(getOfUnknown, unknownPut)
+			h.Operations[unknownPut].Client = "another writer"
+		}},
+		{"condition", "saved write skipped", func(h *history) { h.setCondition(secondPut, earlyGet) }},
+		{"condition", "saved write skipped by a failed one", func(h *history) { h.setCondition(unknownPut, firstPut) }},
+		{"API", "condition of an unconditional write", func(h *history) { h.Operations[unknownPut].Outcome = outcomeConditionFailed }},
 		{"revocation", "refused without a revocation", func(h *history) { h.Operations[forgedPut].Outcome = outcomeRevoked }},
 		{"P1", "saved after a revocation", func(h *history) {
 			h.revokeKey()

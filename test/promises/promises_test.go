@@ -184,13 +184,19 @@ func (r *run) checkRun() {
 	counts := map[string]int{}
 	for _, o := range r.history.Operations {
 		counts[o.getKind()+"/"+string(o.Outcome)]++
-		for property, holds := range map[string]bool{"expired": o.IsExpired, "expiring_blob": o.isBlob() && o.ExpiresAt != 0, "revocation": o.IsRevocation, "staged": o.IsStaged} {
+		for property, holds := range map[string]bool{
+			"expired": o.IsExpired, "expiring_blob": o.isBlob() && o.ExpiresAt != 0, "revocation": o.IsRevocation, "staged": o.IsStaged,
+			"conditional": o.IsConditional, "next_sequence": o.HasNextSequence,
+		} {
 			if holds && o.Outcome == outcomeOK {
 				counts[o.getKind()+"/ok/"+property]++
 			}
 		}
 	}
 	r.t.Logf("%d operations: %v", len(r.history.Operations), counts)
+	for _, name := range []string{"write/ok/conditional", "write/precondition_failed", "write/ok/next_sequence"} {
+		assert.Positive(r.t, counts[name], "operations that were %s", name)
+	}
 	violations := checkHistory(r.history)
 	assert.Empty(r.t, listPromises(violations), "%d violations", len(violations))
 	for _, v := range violations[:min(len(violations), maxPrintedViolations)] {

@@ -53,7 +53,7 @@ func listWatchedNames() []string {
 // recordEvents records one stream of p until it ends.
 func (w *workload) recordEvents(ctx context.Context, p *process) {
 	path, start := "/v1/watch?address=self/"+strings.Join(listWatchedNames(), "&address=self/"), w.getTime()
-	received, err := p.startRequest(ctx, http.MethodGet, path, nil)
+	received, err := p.startRequest(ctx, http.MethodGet, path, nil, nil)
 	if err != nil {
 		return
 	}

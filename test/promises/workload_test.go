@@ -52,20 +52,20 @@ type workload struct {
 
 func (w *workload) getTime() time.Duration { return time.Since(w.startedAt) }
 
-// recordOperation performs o through call, and returns its end. o is its own client unless call names one.
-func (w *workload) recordOperation(o operation, call func(*operation)) time.Duration {
+// recordOperation performs o through call, and returns it with its result. o is its own client unless call names one.
+func (w *workload) recordOperation(o operation, call func(*operation)) operation {
 	o.Client, o.Start = fmt.Sprintf("single-%d", w.operationCount.Add(1)), w.getTime()
 	call(&o)
 	return w.appendOperation(o)
 }
 
-// appendOperation records o, whose response has just arrived, and returns its end.
-func (w *workload) appendOperation(o operation) time.Duration {
+// appendOperation records o, whose response has just arrived, and returns it.
+func (w *workload) appendOperation(o operation) operation {
 	o.End = w.getTime()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.operations = append(w.operations, o)
-	return o.End
+	return o
 }
 
 func (w *workload) listOperations() []operation {
@@ -216,6 +216,7 @@ func (w *workload) startLoad(maxDuration time.Duration) (stopLoad func()) {
 	generators.Go(func() { generateLoad(ctx, revocationInterval, maxRequestsInFlight, w.chooseRevocationRequest) })
 	generators.Go(func() { generateLoad(ctx, expiringBlobInterval, maxRequestsInFlight, w.chooseExpiringBlobRequest) })
 	generators.Go(func() { generateLoad(ctx, stagedInterval, maxRequestsInFlight, w.chooseStagedWrite) })
+	generators.Go(func() { generateLoad(ctx, updateInterval, maxUpdatesInFlight, w.chooseUpdate) })
 	if len(w.libraries) > 0 {
 		generators.Go(func() { generateLoad(ctx, libraryInterval, maxRequestsInFlight, w.chooseLibraryCall) })
 	}

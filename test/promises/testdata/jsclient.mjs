@@ -10,8 +10,9 @@ const key = keyPath ? await OwnerKey.load(keyPath) : undefined;
 const printReply = (reply) => console.log(JSON.stringify(reply));
 const encodeResult = (result) => ({ ...result, ...(result.record && { hash: hashRecord(result.record), record: encodeRecord(result.record) }) });
 
-async function performCall({ Name, Value, IsWrite, IsTombstone, ExpiresAt, TimeoutMs }) {
+async function performCall({ Name, Value, IsWrite, IsTombstone, ExpiresAt, TimeoutMs, IsConditional, Base }) {
   const options = { key, timeoutMs: TimeoutMs, expiresAt: ExpiresAt ? new Date(ExpiresAt * 1000) : undefined };
+  if (IsConditional) Object.assign(options, Base.Hash ? { ifVersion: Base.Hash } : { ifAbsent: true });
   if (!IsWrite) return encodeResult((await client.getBatch([`self/${Name}`], options))[0]);
   const { hash, sequence } = await (IsTombstone ? client.delete(Name, options) : client.put(Name, Value, options));
   return { outcome: "ok", hash, record: { sequence: String(sequence) } };

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"log"
@@ -17,6 +18,8 @@ type request struct {
 	ID, ExpiresAt, TimeoutMs int64
 	Name, Value              string
 	IsWrite, IsTombstone     bool
+	IsConditional            bool
+	Base                     struct{ Hash string }
 }
 
 // output serializes the lines of concurrent calls.
@@ -31,6 +34,9 @@ func requireValue[Value any](value Value, err error) Value {
 
 func printResult(id int64, result pollen.Result) {
 	reply := map[string]any{"id": id, "result": result, "isOutcomeUnknown": errors.Is(result.Err, pollen.ErrOutcomeUnknown)}
+	if errors.Is(result.Err, pollen.ErrPreconditionFailed) {
+		reply["result"] = map[string]string{"outcome": "precondition_failed"}
+	}
 	output.Printf("%s", requireValue(json.Marshal(reply)))
 }
 
@@ -43,6 +49,11 @@ func startCall(ctx context.Context, client *pollen.Client, key *pollen.Key, r re
 		}
 	case r.IsTombstone:
 		return client.StartDelete(ctx, key, r.Name).Saved
+	case r.IsConditional && r.Base.Hash == "":
+		return client.StartPut(ctx, key, r.Name, []byte(r.Value), pollen.IfAbsent()).Saved
+	case r.IsConditional:
+		expected := pollen.Hash(requireValue(hex.DecodeString(r.Base.Hash)))
+		return client.StartPut(ctx, key, r.Name, []byte(r.Value), pollen.IfVersion(expected)).Saved
 	case r.ExpiresAt != 0:
 		return client.StartPut(ctx, key, r.Name, []byte(r.Value), pollen.WithExpiry(time.Unix(r.ExpiresAt, 0))).Saved
 	default:
