@@ -5,26 +5,26 @@ import (
 
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
 
 // The checks of this file find a broken rule at one member. A lost write would need it at several at once.
 
-// checkAcknowledgement returns request with a Reply that checks the ordinary acknowledgement of a new record by m.
-func (r *run) checkAcknowledgement(m *machine, request *rpc.Request) *rpc.Request {
+// checkAcknowledgement passes request to the handler of m, and checks its ordinary acknowledgement of a new record or promise.
+func (r *run) checkAcknowledgement(m *machine, request *rpc.Request, handler func(*rpc.Request)) {
 	write, isWrite := request.Message.(*message.Write)
-	if !isWrite || m.isColluder || m.peer == nil || len(write.Records) != 1 {
-		return request
+	if !isWrite || m.isColluder || m.peer == nil || len(write.Records) != 1 || m.holdsVersion(write.Records[0]) {
+		handler(request)
+		return
 	}
-	groups, written, receivedAt := m.peer.Node.Groups, write.Records[0], r.network.Now()
-	if stored, _ := groups.Store().Lookup(written.Key()); stored.Version.Compare(written.Version()) >= 0 {
-		return request
-	}
-	statuses, checked := groups.Statuses(), *request
+	written, receivedAt, statuses, checked := write.Records[0], r.network.Now(), m.peer.Node.Groups.Statuses(), *request
+	// A member need not store a promise that its record covers, or a fence that yields.
+	needsSync := func() bool { return written.Role == record.RoleRecord || m.holdsVersion(written) }
 	checked.Reply = func(reply message.Message) {
 		if vote, isVote := reply.(*message.VoteReply); isVote && vote.Status == message.VoteSaved {
-			if r.network.Now()-receivedAt < m.disk.SyncDelay {
+			if needsSync() && r.network.Now()-receivedAt < m.disk.SyncDelay {
 				r.monitor.ReportDefect("early acknowledgement: peer %d has not synced key %.8s", m.index, written.Key())
 			}
 			if slices.ContainsFunc(statuses, func(s group.Status) bool { return s.Config.Ref == vote.Ref && s.Frozen }) {
@@ -33,7 +33,16 @@ func (r *run) checkAcknowledgement(m *machine, request *rpc.Request) *rpc.Reques
 		}
 		request.Reply(reply)
 	}
-	return &checked
+	handler(&checked)
+	// Another request can store the promise before the reply.
+	isStored := needsSync()
+	needsSync = func() bool { return isStored }
+}
+
+// holdsVersion reports whether m stores the version of written, or a newer one, in the same role.
+func (m *machine) holdsVersion(written *record.Record) bool {
+	stored, _ := m.peer.Node.Groups.Store().Lookup(written.Key())
+	return stored.Version.Compare(written.Version()) >= 0
 }
 
 // checkRestart requires that m, which has just started, votes in no range before it has caught up.

@@ -49,7 +49,9 @@ func (r *run) startProductSupervisor(prepare func(*store.Store)) {
 		panic(fmt.Sprintf("open the disk of the supervisor: %v", err))
 	}
 	prepare(opened)
-	started, err := coordinator.New(coordinator.Options{Env: r.supervisorHost, Network: r.ring, Key: r.product.key, Store: opened})
+	started, err := coordinator.New(coordinator.Options{
+		Env: r.supervisorHost, Network: r.loadNetworkFile(), OnNetworkUpdate: func() {}, Key: r.product.key, Store: opened,
+	})
 	if err != nil {
 		panic(fmt.Sprintf("start the supervisor: %v", err))
 	}

@@ -38,10 +38,14 @@ var allFaults = []fault{
 	{"held_handoff", (*run).holdHandoff},
 	{"lost_checkpoints", (*run).loseCheckpoints},
 	{"clock_step", (*run).stepClock},
+	{"client_clock_step", (*run).stepClientClock},
+	{"client_pause", (*run).pauseClient},
 	{"supervisor_outage", (*run).suspendSupervisor},
 	{"supervisor_crash", (*run).crashSupervisor},
 	{"supervisor_restore", (*run).restoreSupervisor},
 	{"resize", (*run).resizeRing},
+	{"reset", (*run).resetRange},
+	{"majority_loss", (*run).eraseMajority},
 }
 
 // injectFault injects a random fault, now or at the next occurrence of a random protocol step.
@@ -60,7 +64,7 @@ func (r *run) injectFault() {
 		inject()
 		return
 	}
-	steps := pickRandom(r.random, stepSaved, stepSaved, stepPrevote, stepPrecommit, stepReady, stepRetire, stepPromise|stepReady)
+	steps := pickRandom(r.random, stepSaved, stepSaved, stepPrevote, stepPrecommit, stepReady, stepRetire, stepPromise|stepReady, stepReset)
 	r.triggers = append(r.triggers, trigger{steps, inject})
 }
 
@@ -141,6 +145,22 @@ func (r *run) eraseDisks() (isInjected bool) {
 		}
 		r.eraseDisk(m)
 		isInjected = true
+	}
+	return isInjected
+}
+
+// eraseMajority erases as many peers as a reset from the survivors allows. It does so only near the end of the faults,
+// because the range then waits for the operator.
+func (r *run) eraseMajority() (isInjected bool) {
+	if r.network.Now() < faultDuration*3/4 {
+		return false
+	}
+	r.monitor.Sweep()
+	for range r.groupSize {
+		if m := r.pickHonest(); m != nil && len(r.listDependentConfigs(m.id, (*ring.Config).MinPromises)) == 0 {
+			r.eraseDisk(m)
+			isInjected = true
+		}
 	}
 	return isInjected
 }

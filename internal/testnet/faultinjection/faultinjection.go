@@ -104,7 +104,7 @@ func (s *Summary) Check() error {
 // Write prints the summary.
 func (s *Summary) Write(output io.Writer) {
 	fmt.Fprintf(output, "seeds: %d, failed: %d %v\n", s.SeedCount, len(s.Failures), s.Failures)
-	fmt.Fprintf(output, "open bugs, a successor without a majority or a shrink in a partition: %d %v\n", len(s.OpenBugs), s.OpenBugs)
+	fmt.Fprintf(output, "open bugs, a successor without a majority: %d %v\n", len(s.OpenBugs), s.OpenBugs)
 	fmt.Fprintf(output, "outside the assumptions: %d, of which broke an invariant: %d %v\n", s.OutsideCount, len(s.Excused), s.Excused)
 	fmt.Fprintf(output, "reads: %d, saved writes: %d, longest convergence: %s\n", s.ReadCount, s.WriteCount, s.MaxConvergenceTime)
 	fmt.Fprintf(output, "member changes: %d, split halves: %d, merges: %d, recoveries: %d\n", s.ConfigCounts[ring.OriginChange],

@@ -45,6 +45,12 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "revoked", "watched"} {
 		assert.Greater(t, summary.OutcomeCounts[name], uint64(seedCount), "results that were %s", name)
 	}
+	for _, name := range []string{
+		"put_saved", "conditional_saved", "conditional_refused", "signed_put_saved", "publish_saved", "publish_refused",
+		"write_cancelled", "write_unknown", "reset_complete", "reset_survivors", "reset_killed", "restored",
+	} {
+		assert.Positive(t, summary.OutcomeCounts[name], "results that were %s", name)
+	}
 	for _, name := range faultinjection.ListFaults() {
 		assert.Positive(t, summary.FaultCounts[name], "injections of fault %s", name)
 	}

@@ -22,9 +22,10 @@ import (
 // Each endpoint has an index below 64, which selects its address and its bit in an endpointSet.
 // Peers come first.
 const (
-	firstClientIndex = 48
-	supervisorIndex  = 62
-	controlIndex     = 63
+	firstClientIndex  = 48
+	firstCommandIndex = 60
+	supervisorIndex   = 62
+	controlIndex      = 63
 
 	// spareCount is the number of honest peers beyond those that one group needs.
 	spareCount     = 3
@@ -59,12 +60,16 @@ func (m *machine) getContact() ring.Contact {
 func (r *run) startNetwork() {
 	host := r.network.AddHost("supervisor", virtual.MakeAddress(supervisorIndex))
 	key := identity.GenerateKey(host.Random())
+	r.rootKey = identity.GenerateKey(host.Random())
 	r.ring = &ring.Network{
-		ID: key.ID(), Supervisor: ring.Contact{ID: key.ID(), Address: host.Address()},
+		ID: key.ID(), RootKey: r.rootKey.ID(), Supervisor: ring.Contact{ID: key.ID(), Address: host.Address()},
 		GroupSize: r.groupSize, Timing: ring.DefaultTiming(),
 	}
 	r.ring.Timing.Heartbeat, r.ring.Timing.ListInterval = heartbeat, r.listInterval
 	r.ring.Timing.Lease, r.ring.Timing.Probation, r.ring.Timing.ResizeDelay = faultDuration, heartbeat, 5*heartbeat
+	if r.keepsFullGroups {
+		r.ring.MinGroupSize = r.groupSize
+	}
 	for index := range bootstrapCount {
 		r.ring.Bootstrap = append(r.ring.Bootstrap, ring.Contact{Address: virtual.MakeAddress(index)})
 	}
@@ -146,9 +151,16 @@ func (r *run) buildPeerOptions(name string, index int) simulate.PeerOptions {
 		return &scheduledTransport{Transport: transport, run: r, host: host, index: index}
 	}
 	return simulate.PeerOptions{
-		Node: node.Options{Network: r.ring, UploadLimit: uploadLimit, WrapTransport: wrapTransport},
+		Node: node.Options{Network: r.loadNetworkFile(), OnNetworkUpdate: func() {}, UploadLimit: uploadLimit, WrapTransport: wrapTransport},
 		Host: host, Monitor: r.monitor,
 	}
+}
+
+// loadNetworkFile returns the network for a new process, whose file has no resets.
+func (r *run) loadNetworkFile() *ring.Network {
+	network := *r.ring
+	network.Resets = nil
+	return &network
 }
 
 // mustStartPeer panics if a peer cannot start, which the run reports as a violation.

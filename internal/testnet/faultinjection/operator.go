@@ -58,7 +58,11 @@ func (s *supervisor) orderRecovery(request *ring.RecoveryRequest) {
 // permitRecovery sends request to its arbiter, with a permit for a majority.
 func (s *supervisor) permitRecovery(request *ring.RecoveryRequest) {
 	s.host.Logger().Info("operator permitted a recovery", "successor", request.Config.Ref)
-	arbiter := s.router.Find(request.Config.Prefix.NextKey()).Config()
+	route := s.router.Find(request.Config.Prefix.NextKey())
+	if route == nil {
+		return
+	}
+	arbiter := route.Config()
 	permitted := &message.OrderRequest{RecoveryRequest: *request, Permit: ring.SignPermit(s.key, request.Config, 0)}
 	s.callMembers(arbiter, arbiter.AllSlots(), permitted, nil)
 }

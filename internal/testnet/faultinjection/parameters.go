@@ -37,6 +37,10 @@ type parameters struct {
 	hasProductSupervisor, hasExpiry bool
 	// isGrowing creates the ring from minGroupSize peers, and starts the others during the faults.
 	isGrowing bool
+	// hasRestore ends the run with the restore of the ring beside its isolated members.
+	hasRestore bool
+	// keepsFullGroups gives the network the minimum group size of a public one.
+	keepsFullGroups bool
 }
 
 func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -70,7 +74,7 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
-		"product supervisor %t, growing %t, expiry %t, faults %v, tactics %v",
+		"product supervisor %t, growing %t, expiry %t, restore %t, full groups %t, faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
-		p.hasProductSupervisor, p.isGrowing, p.hasExpiry, listFaultNames(p.faults), p.tactics)
+		p.hasProductSupervisor, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, listFaultNames(p.faults), p.tactics)
 }

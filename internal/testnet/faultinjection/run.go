@@ -54,6 +54,7 @@ type run struct {
 	network *virtual.Network
 	// control is the host of the run's own timers and log records.
 	control *virtual.Host
+	// ring has every reset that was signed.
 	ring    *ring.Network
 	monitor *invariant.Monitor
 	trace   hash.Hash32
@@ -64,12 +65,15 @@ type run struct {
 	supervisorHost *virtual.Host
 	machines       []*machine
 	// erasedIDs are the identities that never return.
-	erasedIDs                     map[identity.ID]bool
+	erasedIDs map[identity.ID]bool
+	// isDepleted holds the configurations that a fault has left without an honest majority.
+	isDepleted                    map[ring.Hash]bool
 	oldDiskCount, wrongClockCount int
 	orderedConfigs                []*ring.Config
 
 	scheduler
 	workload
+	resets
 	// pendingRepairs end the faults that are in effect.
 	pendingRepairs []func()
 }
@@ -84,11 +88,13 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		parameters: drawParameters(network.Random()), random: network.Random(), network: network,
 		control: network.AddHost("campaign", virtual.MakeAddress(controlIndex)),
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(),
-		erasedIDs: map[identity.ID]bool{},
+		erasedIDs: map[identity.ID]bool{}, isDepleted: map[ring.Hash]bool{},
 	}
 	r.healedAt = map[*partition]time.Duration{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
+	r.keepsFullGroups = seed%20 < 10
+	r.hasRestore = seed%8 == 3
 	r.isGrowing = r.hasProductSupervisor && r.groupSize > minGroupSize && seed%10 == 0
 	return r
 }
@@ -111,6 +117,9 @@ func (r *run) runPhases() {
 	}()
 	r.network.SetLink(r.transmit)
 	r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots, r.areOtherPeersCutOff)
+	if r.keepsFullGroups {
+		r.monitor.RequireFullGroups()
+	}
 	r.startNetwork()
 	stopWorkload := r.startWorkload()
 	stopFaults := env.Repeat(r.control, r.faultInterval, r.injectFault)
@@ -118,6 +127,15 @@ func (r *run) runPhases() {
 	stopFaults()
 	stopWorkload()
 	r.repairAll()
+	r.checkService()
+	if findings := r.monitor.Findings(); r.hasRestore && findings.Violation+findings.BrokenAssumption+findings.OpenBug == "" && r.restoreRing() {
+		r.result.OutcomeCounts["restored"]++
+		r.checkService()
+	}
+}
+
+// checkService requires that the ring converges and passes the audit.
+func (r *run) checkService() {
 	unconverged := r.waitForConvergence()
 	r.reportUnavailability("no convergence", unconverged)
 	r.reportUnavailability("audit incomplete", r.runAudit(unconverged))
@@ -138,17 +156,20 @@ func (r *run) waitUntil(timeout time.Duration, isDone func() bool) {
 // honest members were active. Colluders keep attacking and slots keep rotating meanwhile. It
 // returns the parts that did not converge.
 func (r *run) waitForConvergence() (pending []keyspace.Prefix) {
+	r.reportUnavailability("reset unfinished", r.waitForCommands())
 	startedAt := r.network.Now()
 	for index := range uint64(1 << maxDepth) {
 		pending = append(pending, keyspace.Prefix{}.Extend(index, maxDepth))
 	}
+	stopOperator := env.Repeat(r.control, heartbeat, func() { r.resetStalledRanges(pending, startedAt) })
+	defer stopOperator()
 	r.waitUntil(convergenceTimeout, func() bool {
 		for _, config := range r.monitor.ListConverged() {
 			pending = slices.DeleteFunc(pending, config.Prefix.Covers)
 		}
-		return len(pending) == 0
+		return len(pending)+len(r.commands) == 0
 	})
-	r.result.ConvergenceTime = r.network.Now() - startedAt
+	r.result.ConvergenceTime = max(r.result.ConvergenceTime, r.network.Now()-startedAt)
 	return pending
 }
 

@@ -2,6 +2,7 @@ package faultinjection
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +41,8 @@ func TestGroupWithoutHonestMajorityIsOutsideTheAssumptions(t *testing.T) {
 	}}}
 	result := r.execute()
 	require.Contains(t, result.BrokenAssumption, "honest members left")
-	require.Contains(t, result.ExcusedViolation, "no convergence")
+	require.False(t, result.IsFailure())
+	require.Positive(t, result.OutcomeCounts["reset_rollback"]+result.OutcomeCounts["reset_survivors"])
 }
 
 func TestBrokenAssumptionExcusesOnlyItsOwnRange(t *testing.T) {
@@ -94,11 +96,11 @@ func TestOnlyASuccessorWithoutAMajorityIsTheOpenBug(t *testing.T) {
 			r.eraseIdentity(ordered.Members[slot].ID)
 		}
 		r.orderedConfigs = append(r.orderedConfigs, ordered)
+		r.resetStalledRanges([]keyspace.Prefix{{}}, -resetDelay)
+		require.Equal(t, erasedCount == 2, r.monitor.Findings().OpenBug != "", name)
+		require.Equal(t, erasedCount == 2, len(r.commands) > 0, "the operator resets the range: %s", name)
 		r.reportUnavailability("no convergence", []keyspace.Prefix{{}})
-		findings := r.monitor.Findings()
-		require.Equal(t, erasedCount == 2, findings.OpenBug != "", name)
-		require.Equal(t, erasedCount == 1, findings.IsFailure(), name)
-		require.Empty(t, findings.ExcusedViolation, name)
+		require.True(t, r.monitor.Findings().IsFailure(), name)
 	}
 }
 
@@ -125,6 +127,7 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 	} {
 		r := newRun(1, nil)
 		r.groupSize, r.genesisDepth, r.colluderSlots, r.hasProductSupervisor, r.tactics = 7, 0, 2, true, nil
+		r.keepsFullGroups = false
 		r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots, r.areOtherPeersCutOff)
 		r.startNetwork()
 		r.waitUntil(2*registrationDelay, func() bool { return false })
@@ -154,9 +157,9 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 		}
 		r.recordListSize(&message.Assignment{List: list})
 		r.monitor.CheckFaultLimit(config)
-		isOpenBug := test.isSupervisorCutOff && test.isGroupCutOff
-		require.Equal(t, isOpenBug, r.monitor.Findings().OpenBug != "", name)
-		require.Equal(t, !test.hasLostPeers && !isOpenBug, r.monitor.Findings().IsFailure(), name)
+		isPartitioned := test.isSupervisorCutOff && test.isGroupCutOff
+		require.Equal(t, isPartitioned, strings.Contains(r.monitor.Findings().BrokenAssumption, "shrunk in a partition"), name)
+		require.Equal(t, !test.hasLostPeers && !isPartitioned, r.monitor.Findings().IsFailure(), name)
 	}
 }
 

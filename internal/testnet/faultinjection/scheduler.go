@@ -32,6 +32,8 @@ type scheduler struct {
 	partitions []*partition
 	// healedAt holds the end of each partition that is no longer in partitions.
 	healedAt map[*partition]time.Duration
+	// isolated are the endpoints that a restore has left behind.
+	isolated endpointSet
 	filters  []*filter
 	// triggers wait for a protocol step, to inject a fault at that moment.
 	triggers []trigger
@@ -65,12 +67,12 @@ func (r *run) drawDuration(limit time.Duration) time.Duration {
 func (r *run) transmit(_ *virtual.Host, packet virtual.Packet) {
 	r.trace.Write(packet.Payload)
 	from, to := findIndex(packet.From), findIndex(packet.To)
-	if r.isCalm {
-		r.network.Deliver(r.drawDuration(r.maxDelay), packet)
+	isCut := func(p *partition) bool { return p.drops(from, to) }
+	if slices.ContainsFunc(r.partitions, isCut) || !r.isCalm && r.random.Float64() < r.lossShare {
 		return
 	}
-	isCut := func(p *partition) bool { return p.drops(from, to) }
-	if slices.ContainsFunc(r.partitions, isCut) || r.random.Float64() < r.lossShare {
+	if r.isCalm {
+		r.network.Deliver(r.drawDuration(r.maxDelay), packet)
 		return
 	}
 	delayLimit := r.maxDelay
@@ -125,15 +127,19 @@ func (t *scheduledTransport) SetHandler(handler func(*rpc.Request)) {
 	t.Transport.SetHandler(func(request *rpc.Request) {
 		t.schedule(request.Message, func() {
 			if t.index < len(t.run.machines) {
-				request = t.run.checkAcknowledgement(t.run.machines[t.index], request)
+				t.run.checkAcknowledgement(t.run.machines[t.index], request, handler)
+			} else {
+				handler(request)
 			}
-			handler(request)
 		})
 	})
 }
 
 // Call turns a dropped reply into a timeout. It leaves streams alone, which carry only votes.
 func (t *scheduledTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if t.index >= firstClientIndex {
+		t.run.checkOutgoingWrite(m)
+	}
 	if options.Stream {
 		return t.Transport.Call(to, m, options, onReply)
 	}

@@ -24,6 +24,8 @@ const (
 	stepWrite
 	// stepSaved is not a message: it is a client's learning that its write is saved.
 	stepSaved
+	// stepReset is the start of any step of a reset.
+	stepReset
 )
 
 // messageSteps are the steps that a filter can select.

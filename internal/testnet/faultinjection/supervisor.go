@@ -25,6 +25,9 @@ type supervisor struct {
 	key       *identity.Key
 	transport *transport.Endpoint
 	router    *routing.Router
+	network   *ring.Network
+	// sealed holds the routes that resets have replaced.
+	sealed []*ring.Proof
 
 	// targetDepth is the prefix length towards which lists order splits and merges.
 	targetDepth    uint8
@@ -36,42 +39,51 @@ type supervisor struct {
 func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor {
 	s := &supervisor{
 		run: r, host: host, key: key, transport: transport.New(host, key, r.ring.ID, transport.Options{UploadLimit: uploadLimit}),
-		targetDepth: r.genesisDepth, lists: map[keyspace.Prefix]*ring.CandidateList{},
+		network: r.loadNetworkFile(), targetDepth: r.genesisDepth, lists: map[keyspace.Prefix]*ring.CandidateList{},
 		operator: operator{requests: map[keyspace.Prefix]*ring.RecoveryRequest{}},
 	}
 	mux := new(rpc.Mux)
 	s.transport.SetHandler(mux.Dispatch)
 	host.SetReceiver(s.transport.Receive)
-	s.router = routing.New(host, s.transport, mux, r.ring, routing.Options{})
+	s.router = routing.New(host, s.transport, mux, s.network, routing.Options{})
+	s.serveResets(mux)
 	rpc.Handle(mux, s.handleAnnouncement)
-	// The campaign resets no range.
-	lease := message.WriteLeaseReply{IsGranted: true}
-	rpc.Handle(mux, func(request *rpc.Request, _ *message.WriteLeaseRequest) { request.Reply(&lease) })
+	rpc.Handle(mux, func(request *rpc.Request, _ *message.WriteLeaseRequest) { request.Reply(s.grantLease()) })
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.PuzzleRequest) {
-		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}, WriteLease: lease})
+		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}, WriteLease: *s.grantLease()})
 	})
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.Registration) {
 		request.Reply(&message.RegistrationReply{Accepted: true, Source: request.Address})
 	})
 	for index := range uint64(1) << r.genesisDepth {
-		s.createGroup(keyspace.Prefix{}.Extend(index, r.genesisDepth))
+		s.startGroup(s.draftConfig(keyspace.Prefix{}.Extend(index, r.genesisDepth)))
 	}
 	env.Repeat(host, heartbeat/4, s.reviewLists)
 	env.Repeat(host, 2*heartbeat, s.reviewStalls)
 	return s
 }
 
-func (s *supervisor) createGroup(prefix keyspace.Prefix) {
+// draftConfig returns the first configuration of prefix, or nil if too few peers run.
+func (s *supervisor) draftConfig(prefix keyspace.Prefix) *ring.Config {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: 1}, NetworkID: s.run.ring.ID}
-	config.SetOrderer(ring.Orderer{Store: ring.StoreID{1}})
+	config.SetOrderer(ring.Orderer{Store: ring.StoreID{1}, ResetNumber: s.network.Resets.GetLastNumber()})
 	colluders, honest := s.shuffleRunning(config)
-	for _, contact := range slices.Concat(colluders[:s.run.colluderSlots], honest)[:s.run.groupSize] {
+	contacts := slices.Concat(colluders[:min(len(colluders), s.run.colluderSlots)], honest)
+	if len(contacts) < s.run.groupSize {
+		return nil
+	}
+	for _, contact := range contacts[:s.run.groupSize] {
 		config.Members = append(config.Members, contact.ToMember())
 	}
 	config.ListNumber = s.signList(config).Number
+	return config
+}
+
+func (s *supervisor) startGroup(config *ring.Config) *ring.Proof {
 	proof := ring.Countersign(s.key, config)
 	s.router.Add(proof)
-	s.callMembers(config, config.AllSlots(), &message.Assignment{Proof: proof, List: s.lists[prefix]}, nil)
+	s.callMembers(config, config.AllSlots(), &message.Assignment{Proof: proof, List: s.lists[config.Prefix]}, nil)
+	return proof
 }
 
 // shuffleRunning returns the running peers in random order, the colluders outside config first.
@@ -79,6 +91,7 @@ func (s *supervisor) shuffleRunning(config *ring.Config) (colluders, honest []ri
 	running := s.run.listRunning()
 	for _, index := range s.host.Random().Perm(len(running)) {
 		switch contact := running[index].getContact(); {
+		case s.run.isolated.Has(running[index].index):
 		case !running[index].isColluder:
 			honest = append(honest, contact)
 		case config.FindSlot(contact.ID) < 0:
@@ -143,7 +156,7 @@ func (s *supervisor) callMembers(config *ring.Config, slots ring.Slots, request 
 
 func (s *supervisor) handleAnnouncement(request *rpc.Request, announcement *message.Announcement) {
 	config := announcement.Proof.Config()
-	if announcement.Proof.Verify(s.run.ring) != nil {
+	if announcement.Proof.Verify(s.network) != nil {
 		return
 	}
 	s.router.Add(ring.Countersign(s.key, config))

@@ -2,8 +2,6 @@ package faultinjection
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -36,9 +34,10 @@ type workload struct {
 	oldRoutes []*ring.Proof
 	// attempted holds every version that a client has sent.
 	attempted map[record.Version]bool
+	lastSent  map[keyspace.Key]*record.Record
 	// revocableKey is watched, and may be revoked. isRevoked is set once that is saved.
-	revocableKey keyspace.Key
-	isRevoked    bool
+	revocableKey                keyspace.Key
+	isRevocationSent, isRevoked bool
 	// watched holds the latest version that each watch has reported.
 	watched map[keyspace.Key]record.Version
 }
@@ -54,6 +53,7 @@ func listTargetKeys() []keyspace.Key { return []keyspace.Key{{}} }
 func (r *run) startWorkload() env.Cancel {
 	r.owner, r.attempted = identity.GenerateKey(r.control.Random()), map[record.Version]bool{}
 	r.drafts, r.watched = map[keyspace.Key]record.Record{}, map[keyspace.Key]record.Version{}
+	r.lastSent = map[keyspace.Key]*record.Record{}
 	for attempt := 0; len(r.keys) < keyCount+blobCount; attempt++ {
 		draft := record.Record{Name: strconv.Itoa(attempt)}
 		key := record.DeriveKey(r.owner.ID(), draft.Name)
@@ -66,14 +66,24 @@ func (r *run) startWorkload() env.Cancel {
 		}
 	}
 	r.revocableKey = r.keys[0]
+	r.restartClients()
+	env.Repeat(r.control, heartbeat/2, r.saveDiskImage)
+	stopOperations := env.Repeat(r.control, operationInterval, r.startOperation)
+	stopContention := env.Repeat(r.control, contentionInterval, r.startContention)
+	return func() {
+		stopOperations()
+		stopContention()
+	}
+}
+
+// restartClients ends all operations, and starts the watches again.
+func (r *run) restartClients() {
 	for index := range r.clients {
 		r.restartClient(index, nil)
 	}
 	for _, key := range r.keys[:keyCount/2] {
 		r.watch(r.clients[1], key)
 	}
-	env.Repeat(r.control, heartbeat/2, r.saveDiskImage)
-	return env.Repeat(r.control, operationInterval, r.startOperation)
 }
 
 func (r *run) restartClient(index int, routes []*ring.Proof) {
@@ -90,6 +100,7 @@ func (r *run) startOperation() {
 		routes := r.oldRoutes
 		r.oldRoutes = r.clients[0].Node.Router.Routes()
 		r.restartClient(0, routes)
+	case !c.Host.IsRunning():
 	case choice < 16:
 		r.read(c, key, func(error) {})
 	default:
@@ -98,12 +109,16 @@ func (r *run) startOperation() {
 }
 
 func (r *run) read(c *client, key keyspace.Key, onDone func(error)) {
+	r.readVersion(c, key, func(_ record.Version, err error) { onDone(err) })
+}
+
+func (r *run) readVersion(c *client, key keyspace.Key, onDone func(record.Version, error)) {
 	startedAt := r.network.WallTime()
 	checkFreshness, newest := r.monitor.BeginRead(key), c.newest[key]
 	c.Node.Client.Get(key, lookup.GetOptions{}, func(result lookup.GetResult) {
-		defer onDone(result.Err)
 		if result.Err != nil {
 			c.Host.Logger().Debug("read failed", "key", key, "error", result.Err)
+			onDone(record.Version{}, result.Err)
 			return
 		}
 		version := r.checkResult(key, result, startedAt)
@@ -112,41 +127,7 @@ func (r *run) read(c *client, key keyspace.Key, onDone func(error)) {
 		}
 		r.result.ReadCount++
 		c.rememberVersion(key, version)
-	})
-}
-
-func (r *run) write(c *client, key keyspace.Key, onDone func(error)) {
-	draft, wasRevoked := r.drafts[key], r.isRevoked && key == r.revocableKey
-	options := lookup.WriteOptions{OnAttempt: func(signed *record.Record) { r.attempted[signed.Version()] = true }}
-	switch choice := r.random.IntN(8); {
-	case draft.Kind == record.KindBlob:
-	case key == r.revocableKey && (r.isCalm || choice == 1 && r.network.Now() > faultDuration/3):
-		draft.Kind = record.KindRevocation
-	case choice == 0:
-		draft.Kind = record.KindTombstone
-	case choice < 4 && r.hasExpiry:
-		options.Lifetime = time.Second + r.drawDuration(2*heartbeat)
-		fallthrough
-	default:
-		draft.Value = binary.BigEndian.AppendUint64(nil, r.random.Uint64())
-	}
-	c.Node.Client.Put(r.owner, draft, options, func(saved *record.Record, err error) {
-		defer onDone(err)
-		if errors.Is(err, lookup.ErrQuota) {
-			r.reportKeyViolation(key, "false refusal: %v", err)
-		}
-		if err != nil {
-			c.Host.Logger().Debug("write failed", "key", key, "error", err)
-			return
-		}
-		c.Host.Logger().Debug("write saved", "key", saved.Key(), "sequence", saved.Sequence)
-		if r.isRevoked = r.isRevoked || saved.Kind == record.KindRevocation; wasRevoked && saved.Kind != record.KindRevocation {
-			r.reportKeyViolation(key, "write after revocation: key %.8s saved sequence %d", key, saved.Sequence)
-		}
-		r.result.WriteCount++
-		c.rememberVersion(saved.Key(), saved.Version())
-		r.monitor.RecordSaved(saved.Key(), saved.Version())
-		r.fireTriggers(stepSaved)
+		onDone(version, nil)
 	})
 }
 

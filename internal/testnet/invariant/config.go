@@ -17,8 +17,8 @@ type observedConfig struct {
 	isActive, isHeld bool
 	// unknownAt is a time at which no peer had held the configuration yet.
 	unknownAt time.Duration
-	// isKnownActive is set if an honest member held the activation at the last sweep.
-	isKnownActive bool
+	// isKnownActive is set if an honest member held the activation at the last sweep, and wasKnownActive if at any.
+	isKnownActive, wasKnownActive bool
 	// activeCount is the number of honest members that were active and not frozen at the last sweep.
 	activeCount int
 }
@@ -60,6 +60,7 @@ func (m *Monitor) observePeer(p *peer) {
 			m.findings.ConfigCounts[config.Origin]++
 		}
 		config.isKnownActive = config.isKnownActive || status.Active && !m.colluders[p.node.Transport.Self()]
+		config.wasKnownActive = config.wasKnownActive || config.isKnownActive
 		if status.State == "active" && !m.colluders[p.node.Transport.Self()] {
 			config.activeCount++
 		}
@@ -70,6 +71,8 @@ func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
 	hash := config.Hash()
 	if m.configs[hash] == nil {
 		m.configs[hash] = &observedConfig{Config: config, hash: hash, unknownAt: m.observedAt}
+		m.checkRivalStart(config)
+		m.observed = append(m.observed, m.configs[hash])
 		for _, predecessor := range config.Predecessors {
 			m.successors[predecessor] = append(m.successors[predecessor], m.configs[hash])
 		}
@@ -81,6 +84,9 @@ func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
 // two successors that may save writes, through recoveries too, one took over from the other.
 func (m *Monitor) checkSuccession(config *observedConfig) {
 	for _, predecessor := range config.Predecessors {
+		if previous := m.configs[predecessor]; m.requiresFullGroups && previous != nil && previous.Size() == m.groupSize && config.Size() < m.groupSize {
+			m.recordViolation(config.Prefix, "shrunk group: %s has %d members after a full group of %d", config.Ref, config.Size(), m.groupSize)
+		}
 		for _, other := range m.successors[predecessor] {
 			if other == config {
 				continue
@@ -99,9 +105,6 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 // checkAssumptions checks the fault limit of config and, for a recovery, of its predecessors.
 // A recovery may complete with a bare majority of survivors, so that is the number assumed.
 func (m *Monitor) checkAssumptions(config *observedConfig) {
-	if config.Origin == ring.OriginReset {
-		m.ReportBrokenAssumption(config.Prefix, "%s was reopened", config.Ref)
-	}
 	for _, hash := range config.Predecessors {
 		predecessor := m.configs[hash]
 		if config.Origin != ring.OriginRecovery || predecessor == nil {
@@ -114,15 +117,14 @@ func (m *Monitor) checkAssumptions(config *observedConfig) {
 	m.CheckFaultLimit(config.Config)
 }
 
-// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption, an open bug or a violation.
+// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption or a violation.
 func (m *Monitor) CheckFaultLimit(config *ring.Config) {
 	switch faultyCount := m.countFaulty(config); {
 	case faultyCount <= computeFaultLimit(config.Size()):
 	case m.areFaultsInjected(config):
 		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	case config.Size() < m.groupSize && m.areOtherPeersCutOff(config):
-		m.ReportOpenBug(config.Prefix, "%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
-		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+		m.ReportBrokenAssumption(config.Prefix, "%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	default:
 		m.recordViolation(config.Prefix, "weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	}
@@ -131,7 +133,7 @@ func (m *Monitor) CheckFaultLimit(config *ring.Config) {
 // areFaultsInjected reports whether config would be beyond its fault limit even if the product had
 // given it the size that the faults allow, and no colluders beyond those of its lists.
 func (m *Monitor) areFaultsInjected(config *ring.Config) bool {
-	oldDiskCount := CountMembers(config, func(id identity.ID) bool { return m.oldDisks[id] })
+	oldDiskCount := m.CountOldDisks(config)
 	groupSize := cmp.Or(m.shortListSizes[config.ListNumber], m.groupSize)
 	return groupSize == 0 || min(m.countFaulty(config), m.colluderLimit+oldDiskCount) > computeFaultLimit(groupSize)
 }
@@ -171,7 +173,7 @@ func (m *Monitor) ListCurrent() (configs []*ring.Config) {
 // running, had caught up and accepted writes.
 func (m *Monitor) ListConverged() (configs []*ring.Config) {
 	for _, config := range m.held {
-		if config.activeCount == CountMembers(config.Config, func(id identity.ID) bool { return !m.colluders[id] }) {
+		if !config.IsLoading() && config.activeCount == CountMembers(config.Config, func(id identity.ID) bool { return !m.colluders[id] }) {
 			configs = append(configs, config.Config)
 		}
 	}

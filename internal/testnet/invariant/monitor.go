@@ -1,7 +1,7 @@
 // Package invariant checks the safety of a simulated network from the state of all its peers, and
 // tells a violation of the protocol from a run that has left the protocol's assumptions.
 //
-// A range leaves the assumptions if it is reopened, or if a configuration has more faulty members than it
+// A range leaves the assumptions if a configuration has more faulty members than it
 // tolerates. A fault that takes its honest majority excuses only unavailability, and a recovery with too
 // many faulty members only wrong answers and what follows from them. A peer is faulty for the rest of the run once it has
 // restarted from an old disk image.
@@ -48,6 +48,7 @@ type Monitor struct {
 	// groupSize, colluderLimit and areOtherPeersCutOff are set by SetGroupLimits.
 	groupSize, colluderLimit int
 	areOtherPeersCutOff      func(*ring.Config) bool
+	requiresFullGroups bool
 	// shortListSizes holds the sizes that AllowShortList has set, by list number.
 	shortListSizes map[uint64]int
 
@@ -57,15 +58,17 @@ type Monitor struct {
 	oldDisks  map[identity.ID]bool
 
 	configs map[ring.Hash]*observedConfig
+	// observed lists the values of configs.
+	observed []*observedConfig
 	// held lists the configurations that a live peer held at the last sweep.
 	held       []*observedConfig
 	successors map[ring.Hash][]*observedConfig
 	// observedAt is the time of the last observation of all peers.
 	observedAt time.Duration
 
-	// saved holds the saved versions of each key, in ascending order.
-	saved     map[keyspace.Key][]savedVersion
-	savedKeys []keyspace.Key
+	histories map[keyspace.Key]*keyHistory
+	// keys lists the keys of histories.
+	keys      []keyspace.Key
 	keyCursor int
 }
 
@@ -82,7 +85,7 @@ func NewMonitor(getTime func() time.Duration) *Monitor {
 		getTime: getTime, findings: Findings{ConfigCounts: map[ring.Origin]int{}},
 		peersByID: map[identity.ID]*peer{}, colluders: map[identity.ID]bool{}, oldDisks: map[identity.ID]bool{},
 		configs: map[ring.Hash]*observedConfig{}, successors: map[ring.Hash][]*observedConfig{},
-		saved: map[keyspace.Key][]savedVersion{}, shortListSizes: map[uint64]int{},
+		histories: map[keyspace.Key]*keyHistory{}, shortListSizes: map[uint64]int{},
 	}
 }
 
@@ -112,10 +115,13 @@ func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
 
 // SetGroupLimits declares that the candidate lists give a group of groupSize at most colluderLimit colluders. A
 // configuration beyond its fault limit is then a violation, unless those colluders and the old disks explain it.
-// It is an open bug if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
+// It is a broken assumption if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
 func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int, areOtherPeersCutOff func(*ring.Config) bool) {
 	m.groupSize, m.colluderLimit, m.areOtherPeersCutOff = groupSize, colluderLimit, areOtherPeersCutOff
 }
+
+// RequireFullGroups makes it a violation that a group shrinks from the size given to SetGroupLimits.
+func (m *Monitor) RequireFullGroups() { m.requiresFullGroups = true }
 
 // AllowShortList declares that the faults alone leave only groupSize peers for the configurations of the list listNumber.
 // The first call for a list counts.
@@ -129,9 +135,9 @@ func (m *Monitor) MarkOldDisk(id identity.ID) { m.oldDisks[id] = true }
 // Sweep reads the memberships of all peers and checks them and some saved keys.
 func (m *Monitor) Sweep() {
 	m.observePeers()
-	for range min(keysPerSweep, len(m.savedKeys)) {
-		m.keyCursor = (m.keyCursor + 1) % len(m.savedKeys)
-		m.checkKey(m.savedKeys[m.keyCursor])
+	for range min(keysPerSweep, len(m.keys)) {
+		m.keyCursor = (m.keyCursor + 1) % len(m.keys)
+		m.checkKey(m.keys[m.keyCursor])
 	}
 }
 

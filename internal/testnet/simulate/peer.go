@@ -15,7 +15,7 @@ import (
 
 // PeerOptions describe one start of a peer or client.
 type PeerOptions struct {
-	// Node needs Network. StartPeer sets Env, Key and Store.
+	// Node needs Network. StartPeer sets Env and Store, and Key unless that of a client is set.
 	Node node.Options
 	Host *virtual.Host
 	// Disk is nil for a client.
@@ -39,9 +39,9 @@ func StartPeer(options PeerOptions) (p *Peer, err error) {
 	p = &Peer{Host: options.Host, options: options}
 	nodeOptions := options.Node
 	nodeOptions.Env = p.Host
-	if options.Disk == nil {
+	if options.Disk == nil && nodeOptions.Key == nil {
 		nodeOptions.Key = identity.GenerateKey(p.Host.Random())
-	} else {
+	} else if options.Disk != nil {
 		if nodeOptions.Store, err = openStore(p.Host, options.Disk); err != nil {
 			return nil, err
 		}
