@@ -71,6 +71,10 @@ func TestFormat2NetworkWithMarkersServesItsRecords(t *testing.T) {
 	testReleasedNetwork(t, "../../testdata/disk-format-2-marker", 5)
 }
 
+func TestFormat3NetworkServesItsRecords(t *testing.T) {
+	testReleasedNetwork(t, "../../testdata/disk-format-3", 5)
+}
+
 // testReleasedNetwork expects storedCount records at each peer: five of the owner, and any readiness probe.
 func testReleasedNetwork(t *testing.T, fixture string, storedCount uint64) {
 	file, err := netfile.Read(filepath.Join(fixture, "network.toml"))
