@@ -21,75 +21,76 @@ import (
 func (c *Client) Update(
 	ctx context.Context, key *Key, name string, change func(current *Record) ([]byte, error), options ...WriteOption,
 ) (*Record, error) {
-	u := &update{client: c, key: key, address: Address{key.Owner(), name}, change: change, options: options}
-	ctx, _, cancel := limitContext(ctx)
-	defer cancel()
-	saved, err := u.run(ctx)
-	if err != nil && u.mayHaveEffect && !errors.Is(err, ErrOutcomeUnknown) {
-		err = fmt.Errorf("%w; an earlier attempt: %w", err, ErrOutcomeUnknown)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("update: %w", err)
-	}
-	return saved, nil
-}
-
-// update is one call of Update.
-type update struct {
-	client  *Client
-	key     *Key
-	address Address
-	change  func(current *Record) ([]byte, error)
-	options []WriteOption
-	// mayHaveEffect is set once an attempt has ended with an unknown outcome.
-	mayHaveEffect bool
-}
-
-func (u *update) run(ctx context.Context) (*Record, error) {
-	chosen, err := applyOptions(u.options, KindValue, false)
+	address := Address{key.Owner(), name}
+	chosen, err := applyOptions(options, KindValue, false)
 	if err == nil && chosen.preconditions != nil {
 		err = fmt.Errorf("%w: Update takes no precondition; return an error from change instead", ErrInvalid)
 	}
 	if err != nil {
-		return nil, err
+		return nil, wrapError("update", address, err)
 	}
+	ctx, _, cancel := limitContext(ctx)
+	defer cancel()
 	// Without the lock, each success would fail all the other updates of this client.
-	release, err := u.client.getDaemon().LockKey(ctx, u.address.deriveKey())
+	release, err := c.getDaemon().LockKey(ctx, address.deriveKey())
 	if err != nil {
-		return nil, wrapError("wait for the other updates of", u.address, err)
+		return nil, wrapError("wait for the other updates of", address, err)
 	}
 	defer release()
-	current, err := u.readValue(ctx)
-	for err == nil {
+	return update{
+		read:   func() (*Record, error) { return c.Get(ctx, address) },
+		change: change,
+		write: func(value []byte, precondition WriteOption) (*Record, error) {
+			return c.Put(ctx, key, name, value, append(slices.Clip(options), precondition)...)
+		},
+		isIdempotent: chosen.isIdempotent,
+	}.run()
+}
+
+// update holds the steps of one call of Update.
+type update struct {
+	read         func() (*Record, error)
+	change       func(current *Record) ([]byte, error)
+	write        func(value []byte, precondition WriteOption) (*Record, error)
+	isIdempotent bool
+}
+
+func (u update) run() (*Record, error) {
+	for mayHaveEffect := false; ; mayHaveEffect = true {
+		saved, err := u.writeAtMostOnce()
+		isUnknown := errors.Is(err, ErrOutcomeUnknown)
+		if isUnknown && u.isIdempotent && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrSuperseded)) {
+			continue
+		}
+		if err != nil && mayHaveEffect && !isUnknown {
+			err = fmt.Errorf("%w; an earlier attempt: %w", err, ErrOutcomeUnknown)
+		}
+		return saved, err
+	}
+}
+
+// writeAtMostOnce repeats the change until a write has another result than a failed precondition.
+func (u update) writeAtMostOnce() (*Record, error) {
+	current, err := u.read()
+	if errors.Is(err, ErrNotFound) {
+		current = nil
+	} else if err != nil {
+		return nil, err
+	}
+	for {
 		precondition := IfAbsent()
 		if current != nil {
 			precondition = IfVersion(current.Hash())
 		}
-		value, changeErr := u.change(current)
-		if changeErr != nil {
-			return nil, changeErr
+		value, err := u.change(current)
+		if err != nil {
+			return nil, err
 		}
-		saved, putErr := u.client.Put(ctx, u.key, u.address.Name, value, append(slices.Clip(u.options), precondition)...)
-		conflict, isConflict := errors.AsType[*preconditionError](putErr)
-		isTransient := errors.Is(putErr, ErrUnavailable) || errors.Is(putErr, ErrSuperseded)
-		switch {
-		case isConflict:
-			current = conflict.current
-		case chosen.isIdempotent && isTransient && errors.Is(putErr, ErrOutcomeUnknown):
-			u.mayHaveEffect = true
-			current, err = u.readValue(ctx)
-		default:
-			return saved, putErr
+		saved, err := u.write(value, precondition)
+		conflict, isConflict := errors.AsType[*preconditionError](err)
+		if !isConflict {
+			return saved, err
 		}
+		current = conflict.current
 	}
-	return nil, err
-}
-
-// readValue returns nil if the name has no value.
-func (u *update) readValue(ctx context.Context) (*Record, error) {
-	current, err := u.client.Get(ctx, u.address)
-	if errors.Is(err, ErrNotFound) {
-		return nil, nil
-	}
-	return current, err
 }
