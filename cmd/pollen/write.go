@@ -31,6 +31,9 @@ func (c *keygenCommand) Run() (err error) {
 	return c.printResult(map[string]any{"owner": key.Owner(), "key_file": c.Key}, key.Owner().String()+"\n")
 }
 
+// recordUploadLimit, in bytes per second, lets both rounds of one full record leave without pacing: about 60 kB.
+const recordUploadLimit = 400_000
+
 // writeFlags are those of the commands that sign a record.
 type writeFlags struct {
 	clientFlags
@@ -54,6 +57,9 @@ func (f writeFlags) saveRecord(ctx context.Context, write writeFunc) error {
 		return err
 	}
 	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+		if err := client.SetUploadLimit(recordUploadLimit); err != nil {
+			return err
+		}
 		written, err := write(ctx, client, key)
 		if err != nil {
 			return err
