@@ -35,6 +35,7 @@ test-race:
 # Needs Node.js 20 or later.
 test-js: build
 	cd clients/js && npm ci && npm run check && npm test
+	$(GO) test -count=1 -tags javascript ./scripts/measure-apis
 
 # Needs chromium on PATH, or its path in POLLEN_CHROMIUM.
 test-browser:
@@ -61,7 +62,7 @@ bench:
 	cd bench && $(GO) run -buildvcs=true .
 
 lint: $(LINT)
-	set -e; for module in $(MODULES); do (cd $$module && $(LINT) run --config $(CURDIR)/.golangci.yml --build-tags browser,mutation ./...); done
+	set -e; for module in $(MODULES); do (cd $$module && $(LINT) run --config $(CURDIR)/.golangci.yml --build-tags browser,javascript,mutation ./...); done
 
 $(LINT):
 	GOBIN=$(dir $(LINT)) $(GO) install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

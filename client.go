@@ -23,8 +23,7 @@ const (
 // Options configure a Client. The zero value is ready to use.
 type Options struct {
 	// CacheDirectory keeps routes between runs, which saves hops and lets the client start
-	// without the bootstrap peers, and the sequence numbers of unfinished and failed writes. A write
-	// fails, unsent, if it cannot save its number there. Clients and networks may share it. Empty means no files.
+	// without the bootstrap peers. Clients and networks may share it. Empty means no files.
 	CacheDirectory string
 	// ListenAddress is the local UDP address. The default is a free port.
 	ListenAddress string

@@ -85,7 +85,7 @@ type connectionFlags struct {
 	networkFlag
 	timeoutFlag
 
-	CacheDir string `help:"Directory for routes and the sequence numbers of unfinished writes; empty for none (default: ${cache_directory})." default:"${cache_directory}" placeholder:"DIR" type:"path"`
+	CacheDir string `help:"Directory for routes; empty for none (default: ${cache_directory})." default:"${cache_directory}" placeholder:"DIR" type:"path"`
 }
 
 func (f connectionFlags) openClient() (*pollen.Client, error) {

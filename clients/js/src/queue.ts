@@ -2,8 +2,8 @@ import type { Deadline } from "./deadline.js";
 import { PollenError, hasCode, hasNoEffect } from "./error.js";
 import type { Receipt } from "./receipt.js";
 
-/** Consecutive writes of a name differ in sequence by at least 4,096, which leaves room for this many receipts. */
-const MAX_COALESCED_WRITES = 1024;
+/** The limit of the peer. A sequence is over 4,096 above the previous one of its name, which leaves room for the receipts. */
+const MAX_COALESCED_WRITES = 512;
 
 export interface QueuedWrite {
   send: () => Promise<Receipt>;
