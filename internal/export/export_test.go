@@ -218,6 +218,45 @@ func TestExportFollowsHandoffsAndASplit(t *testing.T) {
 	require.Greater(t, len(r.ranges), 1, first.Ref)
 }
 
+// requestFilter drops the incoming requests that isDropped selects.
+type requestFilter struct {
+	rpc.Transport
+
+	isDropped func(*rpc.Request) bool
+}
+
+func (f requestFilter) SetHandler(handler func(*rpc.Request)) {
+	f.Transport.SetHandler(func(request *rpc.Request) {
+		if !f.isDropped(request) {
+			handler(request)
+		}
+	})
+}
+
+func TestExportFollowsAHandoffDuringItsMerge(t *testing.T) {
+	var firstTag message.Tag
+	droppedCount := 0
+	isFirstMerge := func(request *rpc.Request) bool {
+		m, isSummaryRequest := request.Message.(*message.SummaryRequest)
+		if !isSummaryRequest || m.SymbolEnd == 0 || m.Scope.Source != firstTag || request.Address != virtual.MakeAddress(exporterIndex) {
+			return false
+		}
+		droppedCount++
+		return true
+	}
+	c := cluster.Start(t, cluster.Options{PeerCount: 12, GroupSize: 7, WrapTransport: func(_ *cluster.Peer, inner rpc.Transport) rpc.Transport {
+		return requestFilter{inner, isFirstMerge}
+	}})
+	first, r := c.ListHealthyGroups()[0], newResult()
+	firstTag = message.NewTag(first.Hash())
+	startExport(c, wholeRing, r, r.addRange)
+	c.WaitUntil(time.Minute, func() bool { return droppedCount > 0 })
+	c.StopPeers(c.ListMembers(first)[:2])
+	c.WaitUntil(time.Minute, func() bool { return r.isDone })
+	r.requireComplete(c)
+	require.EqualValues(t, 7, r.ranges[0].MemberCount, "the members of the successor")
+}
+
 func TestExportReadsMembersBehindNAT(t *testing.T) {
 	timing := []func(*ring.Timing){cluster.ShortenLists, cluster.DisableResizes}
 	c := cluster.Start(t, cluster.Options{PeerCount: 3, GroupSize: 16, AdjustTiming: timing})
