@@ -176,6 +176,18 @@ func TestRecordsOfColludersStayOutOfTheCheckpoint(t *testing.T) {
 	require.LessOrEqual(t, f.newcomer.CountRecords(), 30)
 }
 
+// The member keeps comparing while the call lasts, so it may sign as soon as its limit has grown.
+func TestMemberSignsTooManyNewRecordsOnlyAfterItsLimitHasGrown(t *testing.T) {
+	const newCount = 2 * minMissingLimit
+	f := newFixture(t, 1, 10)
+	member := f.members[8:9]
+	syncgroup.PutRecords(member, syncgroup.SignRecords(t, 20, 2, 0)...)
+	f.freezeMembers(member)
+	frozenAt := f.Now()
+	f.requestSignature(f.members[0], member[0], f.AddPeer(syncgroup.SignRecords(t, newCount, 3, 0)...).Store.Snapshot())
+	require.GreaterOrEqual(t, f.Now()-frozenAt, (newCount-minMissingLimit)*time.Second/missingLimitRate, "time until the answer")
+}
+
 func TestSigningRules(t *testing.T) {
 	older, held := syncgroup.SignRecords(t, 1, 1, 0), syncgroup.SignRecords(t, 20, 2, 0)
 	newer := syncgroup.SignRecords(t, 2*minMissingLimit, 3, 0)
@@ -190,7 +202,6 @@ func TestSigningRules(t *testing.T) {
 		"newer versions":           {newer[:30], 0, statesync.SourceRunning, 0, true},
 		"omitted key":              {held[1:], 0, statesync.SourceRunning, 0, false},
 		"older version":            {slices.Concat(older, held[1:]), 0, statesync.SourceRunning, 0, false},
-		"too many new records":     {newer, 0, statesync.SourceRunning, 0, false},
 		"as many records, later":   {newer, 0, statesync.SourceRunning, 3 * time.Second, true},
 		"proposer before its turn": {held, 5, statesync.SourceRunning, 0, false},
 		"proposer in its turn":     {held, 5, statesync.SourceRunning, computeStartDelay(5), true},
