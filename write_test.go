@@ -38,6 +38,7 @@ func TestStoredWriteIsSaved(t *testing.T) {
 }
 
 func TestWriteThatReachesNoQuorumHasNoEffect(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	network, key := pollentest.New(t, pollentest.Options{PeerCount: 1}), pollen.GenerateKey()
 	client := network.NewClient()

@@ -119,6 +119,7 @@ func TestDownIgnoresAReusedProcessID(t *testing.T) {
 }
 
 func TestLocalNetworkIsResetWithTheRootKeyInItsSupervisorDirectory(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	directory := t.TempDir()
 	processes, networkFile := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4"), filepath.Join(directory, localnet.NetworkFileName)

@@ -43,6 +43,7 @@ func TestConditionalCommands(t *testing.T) {
 }
 
 func TestUpdateCommand(t *testing.T) {
+	slowtest.Skip(t)
 	if runtime.GOOS == "windows" {
 		t.Skip("needs sh")
 	}

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // No key is hot, and no member has named the peer as an aggregator.
@@ -32,6 +33,7 @@ func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
 }
 
 func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
+	slowtest.Skip(t)
 	for _, isKeyRepeated := range []bool{false, true} {
 		h, saved := static.NewHotRing(t, signPresence)
 		root, flooder, coldKey := h.Proofs[1].Config().Contact(0), h.AddReader(), saved.Key()

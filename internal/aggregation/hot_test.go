@@ -299,6 +299,7 @@ func TestReaderChoosesItsOwnAggregatorsIfSuggestionsFail(t *testing.T) {
 }
 
 func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
+	slowtest.Skip(t)
 	h, saved := static.NewHotRing(t, signPresence)
 	static.KillPeers(h.Aggregators)
 	flooder, config := h.AddReader(), h.Proofs[0].Config()
@@ -342,6 +343,7 @@ func signBlob(c *static.Cluster) *record.Record {
 }
 
 func TestHotBlobIsCachedOutsideItsGroup(t *testing.T) {
+	slowtest.Skip(t)
 	h, blob := static.NewHotRing(t, signBlob)
 	static.ShedAllReads(h.Members)
 	for range 100 {

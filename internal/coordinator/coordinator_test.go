@@ -209,6 +209,7 @@ func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 
 // In a group of 8, the supervisor needs 5 promises and the operator 3.
 func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 13)
 	recoverFrom := func(prefix keyspace.Prefix, promiseCount int) (ring.Ref, error) {
 		return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) {

@@ -99,6 +99,7 @@ func TestProbesOfAFailedRingAreLimited(t *testing.T) {
 }
 
 func TestDiagnosesOfMembersThatAnswer(t *testing.T) {
+	slowtest.Skip(t)
 	for expectedHealth, reply := range map[string]*message.VoteProbeReply{
 		HealthUnavailable: {},
 		HealthReadOnly:    {CanRead: true},

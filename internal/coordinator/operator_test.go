@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // recoverFromFewest recovers the only range of a ring with groups of 8.
@@ -44,6 +45,7 @@ func (c *testNetwork) loseMembers(count int) {
 }
 
 func TestRecoveryThatWaitsForTheDiskIsNotOrderedLater(t *testing.T) {
+	slowtest.Skip(t)
 	c := startSettledRing(t)
 	c.loseMembers(5)
 	c.RunFor(time.Minute)

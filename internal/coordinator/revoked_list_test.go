@@ -38,6 +38,7 @@ func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, key
 }
 
 func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
+	slowtest.Skip(t)
 	c, prefix := loseMembersAfterARevocation(t, 5)
 	recoverFromFewest := func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }
 	_, recoveryErr := c.runAction(recoverFromFewest, prefix)

@@ -36,6 +36,7 @@ func TestKnownBugNewMemberCopiesTombstonesOfAnyAge(t *testing.T) {
 
 // In a recovery, any one survivor may be the last honest holder of a saved write.
 func TestKnownBugOneSurvivorAddsAnyNumberOfRecordsInARecovery(t *testing.T) {
+	slowtest.Skip(t)
 	const injectedCount = 4000
 	n := startNetwork(t, 14, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
 	n.RunFor(time.Minute)

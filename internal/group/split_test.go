@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // splitRange runs until a range has split, stops the supervisor, and returns a request that the parent
@@ -40,6 +41,7 @@ func (n *testNetwork) splitRange() (request *message.OrderRequest, halves []*rin
 }
 
 func TestHalvesThatStallAfterALateOrderForTheirParentAreRecovered(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 7, 1, cluster.ShortenLists)
 	request, halves := n.splitRange()
 	n.WaitUntilHealthy(time.Minute, func(configs []*ring.Config) bool {
@@ -77,6 +79,7 @@ func (n *testNetwork) promiseToVoidOrder() (movedOn, promised, ordered *ring.Con
 }
 
 func TestPromiseToAVoidOrderIsReplacedByOneOfTheSameGeneration(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 7, 1, cluster.ShortenLists)
 	_, promised, ordered := n.promiseToVoidOrder()
 	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
@@ -92,6 +95,7 @@ func TestPromiseToAVoidOrderIsReplacedByOneOfTheSameGeneration(t *testing.T) {
 }
 
 func TestHalfThatPromisedToAVoidOrderIsRecoveredAlone(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 7, 1, cluster.ShortenLists)
 	movedOn, _, _ := n.promiseToVoidOrder()
 	n.WaitUntilHealthy(time.Minute)

@@ -89,6 +89,7 @@ func (n *testNetwork) hideMergeRelease(isAlsoWithheld func(message.Message) bool
 // Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
 
 func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))

@@ -141,6 +141,7 @@ func TestConditionalWritesThroughOnePeerLoseNoUpdate(t *testing.T) {
 }
 
 func TestConditionalWritesOfTwoExternalSignersLoseNoUpdate(t *testing.T) {
+	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	statuses := a.putIfMatch(t, 2)
 	// Nearly every round shows the race.

@@ -72,6 +72,7 @@ func TestWholeNetworkIsRestoredFromAnArchiveAndTheKeys(t *testing.T) {
 }
 
 func TestRestoreNeedsOnlySomeDirectoriesOfAGroup(t *testing.T) {
+	slowtest.Skip(t)
 	for name, originalCount := range map[string]int{"a minority is copied": 0, "the other half is original": groupSize / 2} {
 		t.Run(name, func(t *testing.T) {
 			o := startOperator(t, groupSize, 0, shortenHeartbeat, shortenLease)

@@ -90,6 +90,7 @@ func TestSurvivorsNeedTheAssertionAndTheFence(t *testing.T) {
 }
 
 func TestFewMembersNeedARollbackOrADiscard(t *testing.T) {
+	slowtest.Skip(t)
 	for _, survivorCount := range []int{1, minPromises - 1} {
 		t.Run(fmt.Sprint(survivorCount), func(t *testing.T) {
 			o := startOperator(t, 24, 0, shortenHeartbeat)
@@ -104,6 +105,7 @@ func TestFewMembersNeedARollbackOrADiscard(t *testing.T) {
 }
 
 func TestDiscardBeginsAnEraInWhichEarlierArchivesAreNoSource(t *testing.T) {
+	slowtest.Skip(t)
 	o := startOperator(t, 40, 0, shortenHeartbeat)
 	earlier := o.exportNetwork()
 	cluster.CrashPeers(o.listMembers(0)[1:])
@@ -124,6 +126,7 @@ func TestDiscardBeginsAnEraInWhichEarlierArchivesAreNoSource(t *testing.T) {
 }
 
 func TestFlagsAreCheckedAgainAfterTheSeal(t *testing.T) {
+	slowtest.Skip(t)
 	for _, step := range []loader.Step{loader.StepPublish, loader.StepExport, loader.StepCommit} {
 		t.Run(string(step), func(t *testing.T) {
 			o := startOperator(t, 60, 0, shortenHeartbeat)
@@ -141,6 +144,7 @@ func TestFlagsAreCheckedAgainAfterTheSeal(t *testing.T) {
 }
 
 func TestMembersThatReturnBeforeTheOpeningPreventALoss(t *testing.T) {
+	slowtest.Skip(t)
 	for step, request := range map[loader.Step]loader.Request{
 		loader.StepWait: {Prefixes: wholeRing, MembersGone: true, DiscardRecords: true},
 		loader.StepLoad: {Prefixes: wholeRing, MembersGone: true, AcceptRollback: true},

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 const valueLifetime = 15 * time.Second
@@ -52,6 +53,7 @@ func TestLifetimeOutlastsAnOutageDuringThePrepare(t *testing.T) {
 
 // The writer stops at every point of a put, for twice the lifetime. Only a pause of all its clocks hides that from it.
 func TestInterruptedPutStoresNoExpiredValueAndReplacesNoLaterWrite(t *testing.T) {
+	slowtest.Skip(t)
 	for name, interrupt := range map[string]func(*static.Peer){
 		"stop": (*static.Peer).Pause, "suspend": (*static.Peer).Suspend, "pause": (*static.Peer).SuspendAllClocks,
 	} {

@@ -309,6 +309,7 @@ func signNext(c *static.Cluster, writer *static.Peer, name string) *record.Recor
 
 // One honest member is in the quorums of both writes, and the faulty one reports nothing. The first writer is gone.
 func TestEveryKindOfWriteOutranksAFailedOneWhateverTheClocks(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(4)
 	proof := c.StartGroup("*", 1, members)
@@ -469,6 +470,7 @@ func TestPromiseInALaterEraOrdersFailedPuts(t *testing.T) {
 
 // The colluders answer first, and hold the promise of a write that was never sent.
 func TestColludersCannotServeAPromiseOrInflateASequence(t *testing.T) {
+	slowtest.Skip(t)
 	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
 		saved := c.Put(c.AddReader(proof), record.Record{Name: "pointer"})
 		promise, err := c.SignValue(saved.Name, saved.Sequence+1).BuildPromise(proof.Config().NetworkID, record.RolePromise, 0)

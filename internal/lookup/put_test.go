@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // putOutcome collects the callbacks of one Put. Its times are relative to the start.
@@ -174,6 +175,7 @@ func TestExpiryFollowsTheClocksOfMostMembers(t *testing.T) {
 }
 
 func TestPutResumesSoonAfterTheHandoffThatReplacesDeadMembers(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	peers := c.AddMembers(77)
 	members := slices.Clone(peers[:64])

@@ -19,6 +19,7 @@ import (
 )
 
 func TestGetReturnsSavedRecordOrNotFound(t *testing.T) {
+	slowtest.Skip(t)
 	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, _ []*static.Peer, proof *ring.Proof) {
 		c.LossShare = 0.05
 		writer, reader := c.AddReader(proof), c.AddReader(proof)

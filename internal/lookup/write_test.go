@@ -59,6 +59,7 @@ func TestWriteWaitsForQuorumOfDisks(t *testing.T) {
 }
 
 func TestWriteRetriesThroughHandoffAndSplit(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(16)
 	parent, lower, upper := c.Certify("*", 1, members), c.Certify("0", 2, members), c.Certify("1", 2, members)

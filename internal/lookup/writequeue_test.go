@@ -76,6 +76,7 @@ func TestPutsThatWaitOutAnOutageAreSaved(t *testing.T) {
 }
 
 func TestWritesOfAnUnavailableRangeCostNoRouteLookupForEachOtherWrite(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	members := c.AddMembers(8)
 	lower, upper := c.StartGroup("0", 1, members[:4]), c.StartGroup("1", 1, members[4:])

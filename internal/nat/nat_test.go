@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
@@ -154,6 +155,7 @@ func (n *testNetwork) addLiar() {
 }
 
 func TestDecisionSurvivesLiarsLossAndDeadSeedPeers(t *testing.T) {
+	slowtest.Skip(t)
 	for natType, isReachable := range reachabilityByNAT {
 		wrongCount := 0
 		for seed := range uint64(50) {

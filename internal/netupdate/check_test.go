@@ -122,6 +122,7 @@ func TestUpdateSpreadsWhenAllKnownMembersAreGone(t *testing.T) {
 }
 
 func TestMembersThatMissedANewKeyStopAfterAReset(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	lost := c.Supervisor.Proofs()[0].Base
 	members := c.listMembers(lost)

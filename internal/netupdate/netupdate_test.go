@@ -64,6 +64,7 @@ func TestClientWithoutBootstrapPeersFindsTheNewKey(t *testing.T) {
 }
 
 func TestRevocationRemovesWhatTheThiefSigned(t *testing.T) {
+	slowtest.Skip(t)
 	c := startCluster(t)
 	client := c.startProcess(c.original, false)
 	// The forged group holds every key, so the client's lookups reach no honest peer.

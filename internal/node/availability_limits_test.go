@@ -38,6 +38,7 @@ func expectSlowRead(t *testing.T, duration, bound time.Duration) {
 }
 
 func TestKnownBugLookupsStopUntilAMajorityIsRecovered(t *testing.T) {
+	slowtest.Skip(t)
 	n, members := startGroupOf16(t)
 	cluster.CrashPeers(members[:6])
 	expectSlowRead(t, n.measureRead(n.Client, time.Minute), 45*time.Second)
@@ -82,6 +83,7 @@ func TestSlowNewMemberCostsNoQuorumBesideSilentColluders(t *testing.T) {
 
 // The supervisor signs no list until the peers have had half a lease to register.
 func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
+	slowtest.Skip(t)
 	n, _ := startGroupOf16(t)
 	n.SupervisorHost.Kill()
 	n.SendDecision(n.WaitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.ReplacementCount = ring.MaxGroupSize/2 + 1 })

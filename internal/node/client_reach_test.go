@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func (n *testNetwork) getFirstHealth() string { return n.Supervisor.Status().Groups[0].Health }
@@ -32,6 +33,7 @@ func startRelayedGroup(t *testing.T, hasNewPorts bool) *recorder {
 }
 
 func TestGroupWithoutAPublicMemberIsUnavailable(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRelayedGroup(t, false)
 	require.Error(t, r.Get(cluster.BuildName(0)).Err)
 	require.Equal(t, coordinator.HealthUnavailable, r.getFirstHealth())
@@ -45,6 +47,7 @@ func TestGroupWithoutAPublicMemberIsUnavailable(t *testing.T) {
 }
 
 func TestPublicPeersThatAllRestartAsRelayedClaimAnAddress(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRelayedGroup(t, true)
 	r.RequireAllSaved()
 	require.Equal(t, coordinator.HealthOK, r.getFirstHealth())

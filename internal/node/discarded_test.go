@@ -33,6 +33,7 @@ func TestBlobsAndRevocationsKeepNoDiscardedRange(t *testing.T) {
 }
 
 func TestPeerWithoutASlotPrunesTheExpiredValuesThatItRetains(t *testing.T) {
+	slowtest.Skip(t)
 	n := startResettableNetwork(t, 10, 4)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
 	expiring := n.storeRecord(members[0], record.Record{Name: "expiring", Sequence: 1, Value: []byte("secret"), ExpiresAt: uint64(n.WallTime().Add(time.Hour).Unix())})

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -55,6 +56,7 @@ func TestPeerWithFastClockTakesOverNoLiveRecordWithoutItsValue(t *testing.T) {
 }
 
 func TestRangeWorksAfterAllClocksWereFast(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 7, 8, 0, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Minute })
 	for index := range 100 {
 		n.putExpiring(fmt.Sprint("erased", index), 24*time.Hour)

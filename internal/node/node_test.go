@@ -151,6 +151,7 @@ func TestOrderRequestWithoutPredecessorsIsIgnored(t *testing.T) {
 }
 
 func TestMembersThatFeignDepartureDoNotPreventEvictions(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 40, 16, 0, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
 	n.RunFor(time.Minute)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])

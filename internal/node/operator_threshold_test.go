@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // stallResizingHandoff stalls the handoff of a single group of size to a successor of successorSize, and crashes all but the first
@@ -39,6 +40,7 @@ func stallResizingHandoff(t *testing.T, size, successorSize, survivorCount int) 
 
 // This is campaign seed 40860.
 func TestOperatorRecoversAMajorityWhoseSuccessorIsLarger(t *testing.T) {
+	slowtest.Skip(t)
 	n := stallResizingHandoff(t, 7, 10, 4)
 	require.NoError(t, n.recoverRange(keyspace.Prefix{}, 0))
 	n.IsWithheld, n.IsCallDropped = nil, nil
@@ -47,6 +49,7 @@ func TestOperatorRecoversAMajorityWhoseSuccessorIsLarger(t *testing.T) {
 }
 
 func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
+	slowtest.Skip(t)
 	n := stallResizingHandoff(t, 10, 7, 5)
 	require.ErrorContains(t, n.recoverRange(keyspace.Prefix{}, 0), "pass --promises 5")
 	require.ErrorIs(t, n.recoverRange(keyspace.Prefix{}, 3), coordinator.ErrPromiseCount)
@@ -58,12 +61,14 @@ func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
 
 // The supervisor probes only the successor, of which five are a majority.
 func TestStatusCountsThePredecessorOfAStalledHandoff(t *testing.T) {
+	slowtest.Skip(t)
 	advice := stallResizingHandoff(t, 10, 7, 5).Supervisor.Status().Groups[0].NextStep
 	require.Contains(t, advice, "--promises 5")
 }
 
 // Three of 7 members are left, and 5 of the 12 in their successor, which needs at least 4.
 func TestFewestPromisesApplyToALargerSuccessorToo(t *testing.T) {
+	slowtest.Skip(t)
 	n := stallResizingHandoff(t, 7, 12, 3)
 	newcomers := slices.DeleteFunc(n.ListMembers(n.Supervisor.Proofs()[0].Config()), func(peer *testPeer) bool { return len(peer.Groups.Proofs()) > 1 })
 	cluster.CrashPeers(newcomers[:3])
@@ -76,6 +81,7 @@ func TestFewestPromisesApplyToALargerSuccessorToo(t *testing.T) {
 
 // The recovered group has five slots, for which both orders have the same threshold.
 func TestOperatorLowersThePromisesOfARecoveryThatShrinksItsGroup(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 10, 10, 0, cluster.DisableResizes, shortenLeases)
 	n.RunFor(time.Minute)
 	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])

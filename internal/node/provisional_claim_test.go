@@ -10,9 +10,11 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestProvisionalClaimsSurviveARestartAndEndBesideAPublicPeer(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRelayedGroup(t, true)
 	listClaimants := func() []*testPeer {
 		return slices.DeleteFunc(slices.Clone(r.Peers[:4]), func(peer *testPeer) bool { return !peer.Status().Contact.IsReachable() })
@@ -50,6 +52,7 @@ func TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress(t *testing.T) {
 
 // Two withdrawn addresses wait for the batch interval of a minute.
 func TestGroupTakesAReachableMemberSoonAfterItsLastAddressesAreWithdrawn(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRecording(startNetwork(t, 12, 7, 0, cluster.DisableResizes))
 	r.HasNewPorts = true
 	getConfig := func() *ring.Config { return r.Supervisor.Proofs()[0].Config() }

@@ -9,9 +9,11 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestRestartedRelayedMemberClaimsNoAddress(t *testing.T) {
+	slowtest.Skip(t)
 	r := startRecording(startNetwork(t, 12, 16, 0, func(timing *ring.Timing) { timing.ListInterval = 2 * time.Minute }))
 	r.firewalled[r.MakeAddress(2+len(r.Peers))] = true
 	r.AddPeers(1)

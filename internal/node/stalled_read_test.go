@@ -8,10 +8,12 @@ import (
 
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // All survivors vote before the recovery, so the read has only dead members left to ask.
 func TestReadWithTheVotesOfAllSurvivorsFollowsARecovery(t *testing.T) {
+	slowtest.Skip(t)
 	n, members := startGroupOf16(t)
 	cluster.CrashPeers(members[:6])
 	var results []error

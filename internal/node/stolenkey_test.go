@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -101,6 +102,7 @@ func TestStolenKeyKeepsNoWatchOfItsPeerOnAnOldValue(t *testing.T) {
 
 // A member is its own voter, forwarder and notifier, under its other key.
 func TestEveryMemberReadsAndWatchesItsOwnRange(t *testing.T) {
+	slowtest.Skip(t)
 	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
 	latest := map[*testPeer]lookup.GetResult{}
 	for _, peer := range n.Peers {

@@ -129,6 +129,7 @@ func TestReplayedRequestsOfALoaderChangeNothing(t *testing.T) {
 
 // The members decide to open and then stall, so the recovery takes over from a loading configuration and an open one.
 func TestRecoveryOfAGroupThatHasDecidedToOpenIsOpen(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 40, 0)
 	l := loadWithoutCommit(c)
 	l.Commit()

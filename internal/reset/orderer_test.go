@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func isPromised(status group.Status) bool { return status.State == "promised" }
@@ -38,6 +39,7 @@ func TestRangeNamesItsArbiterAgainAfterThatIsReset(t *testing.T) {
 }
 
 func TestRangeThatStalledBeforeTheResetOfItsArbiterIsRepairedByAReset(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 60, 1)
 	old := c.WaitUntilHealthy(time.Second)
 	c.IsCallDropped = func(_ *cluster.Peer, _ ring.Contact, m message.Message) bool {

@@ -103,6 +103,7 @@ func TestResetCannotCommitAfterALaterOneHasSealedItsSources(t *testing.T) {
 
 // The second loader has only the route from before the first reset, and no supervisor to ask.
 func TestLaterResetFindsTheWritesOfAGroupThatOpenedUnknownToIt(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 30, 0)
 	first := loadWithoutCommit(c)
 	second := c.SignReset(first.Resets, wholeRing, 0)
@@ -136,6 +137,7 @@ func TestMembersThatHaveReleasedTheirRecordsDoNotCount(t *testing.T) {
 }
 
 func TestResetFromAnOutdatedFileDisplacesNothingWhateverItsClock(t *testing.T) {
+	slowtest.Skip(t)
 	for _, offset := range []time.Duration{-1000 * time.Hour, 1000 * time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
 			c := startRing(t, 30, 0)

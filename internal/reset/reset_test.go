@@ -159,6 +159,7 @@ func TestSupervisorRefusesAnEraBelowOneInTheRing(t *testing.T) {
 }
 
 func TestLoadingGroupHandsItsRecordsOn(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 40, 0, cluster.ShortenLists, cluster.DisableResizes)
 	l := c.SignReset(nil, wholeRing, 0)
 	l.Publish()
@@ -250,6 +251,7 @@ func TestStartingAGroupIsIdempotentAndRefusesASecondDraft(t *testing.T) {
 }
 
 func TestResetHalfMergesWithItsSiblingLater(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 30, 0)
 	c.SendList(c.FindHealthyGroup(wholeRing), ring.ResizeSplit, c.ListMembers(c.FindHealthyGroup(wholeRing)))
 	c.WaitUntilHealthy(time.Minute, cluster.HasGroupCount(2))

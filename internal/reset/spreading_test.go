@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -42,6 +43,7 @@ func resetBehindAPartition(t *testing.T) (c *cluster.Cluster, old *ring.Config, 
 
 // This is the boundary of the guarantees: the operator's assertion that the members are gone is false.
 func TestGroupThatIsOnlyCutOffServesUntilOneMessageReachesIt(t *testing.T) {
+	slowtest.Skip(t)
 	c, old, l := resetBehindAPartition(t)
 	members := c.ListMembers(old)
 	c.RunFor(10 * time.Minute)
@@ -59,6 +61,7 @@ func TestGroupThatIsOnlyCutOffServesUntilOneMessageReachesIt(t *testing.T) {
 }
 
 func TestMembersThatReturnFromAPartitionStop(t *testing.T) {
+	slowtest.Skip(t)
 	for name, replaceSupervisor := range map[string]func(*cluster.Cluster){
 		"running supervisor":      func(*cluster.Cluster) {},
 		"restarted supervisor":    (*cluster.Cluster).RestartSupervisor,
@@ -79,6 +82,7 @@ func TestMembersThatReturnFromAPartitionStop(t *testing.T) {
 }
 
 func TestQuorumThatRestartsAfterAResetAnswersNoRead(t *testing.T) {
+	slowtest.Skip(t)
 	for _, informant := range []string{"supervisor", "bootstrap peer", "candidate"} {
 		t.Run(informant, func(t *testing.T) {
 			c := startRing(t, 30, 0, cluster.DisableResizes)
@@ -118,6 +122,7 @@ func TestQuorumThatRestartsAfterAResetAnswersNoRead(t *testing.T) {
 
 // The peers from after a backup have split and recovered their range, and return after its restore.
 func TestLaterPeersDisplaceNoPartOfARestoredRing(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 40, 0)
 	backup := c.SupervisorDisk.Snapshot()
 	whole := c.SendDecision(c.FindHealthyGroup(wholeRing), func(next *ring.Config) { next.Generation = 1 << 31 })
@@ -206,6 +211,7 @@ func TestFalseResetCountBlocksNothingAndCostsOneRequestPerHeartbeat(t *testing.T
 }
 
 func TestResetSamplesNoPeerThatHasDiedSinceTheLastList(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 40, 1, cluster.ShortenLists, cluster.DisableResizes)
 	c.RunFor(time.Minute)
 	cluster.CrashPeers(c.Peers[20:])

@@ -60,6 +60,7 @@ func TestResetSealsASuccessorThatOnlyFrozenMembersKnow(t *testing.T) {
 }
 
 func TestResetFromAnOutdatedRouteFollowsTheSuccessors(t *testing.T) {
+	slowtest.Skip(t)
 	c := startRing(t, 30, 0)
 	old, outdated := c.FindHealthyGroup(wholeRing), c.Supervisor.Proofs()
 	c.SupervisorHost.Kill()

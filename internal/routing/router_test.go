@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func resolve(c *static.Cluster, p *static.Peer, key keyspace.Key, refresh bool) (proof *ring.Proof, err error) {
@@ -160,6 +161,7 @@ func TestConcurrentSearchesShareRequests(t *testing.T) {
 }
 
 func TestFingersCoverEachDigitAndAreRefreshed(t *testing.T) {
+	slowtest.Skip(t)
 	c := static.New(t)
 	proofs, groups := c.StartRing(7)
 	own := proofs[5].Config().Prefix

@@ -12,6 +12,7 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -80,6 +81,7 @@ func runBulkCopy(t *testing.T, c bulkCase) (duration, medianQueueDelay time.Dura
 }
 
 func TestBulkCopy(t *testing.T) {
+	slowtest.Skip(t)
 	const rangeSize, second, millisecond = 11_000_000, time.Second, time.Millisecond
 	for _, c := range []bulkCase{
 		{name: "no loss", byteCount: rangeSize, sourceCount: 43, maxDuration: 10 * second},

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -96,6 +97,7 @@ func runCopyWithLookups(t *testing.T, seed uint64, c uplinkCase, callCount int) 
 }
 
 func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
+	slowtest.Skip(t)
 	const callCount, millisecond = 1000, time.Millisecond
 	for _, c := range []uplinkCase{
 		{name: "fast uplink", rate: 2e6, queueLength: 200 * millisecond, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestLargeBurstSendsFewQueriesPerRead(t *testing.T) {
@@ -48,6 +49,7 @@ func TestLargeBurstSurvivesCancelledReads(t *testing.T) {
 }
 
 func TestUnavailableBurstCostsAtMostTwoBursts(t *testing.T) {
+	slowtest.Skip(t)
 	static.RunWithAndWithoutNAT(t, func(c *static.Cluster, members []*static.Peer, proof *ring.Proof) {
 		measure := func(expectedErr error) uint64 {
 			before, burst := static.CountDatagrams(c), c.StartBurst(c.AddReader(proof), members)

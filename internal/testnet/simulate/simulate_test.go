@@ -109,6 +109,7 @@ func TestDeletionsExpiryBlobsAndWatchesPassTheChecker(t *testing.T) {
 }
 
 func TestColludersRecognizePingsAndRelayedDatagrams(t *testing.T) {
+	slowtest.Skip(t)
 	t.Parallel()
 	loaded, err := scenario.Load("testdata/datagram_tactics.toml")
 	require.NoError(t, err)

@@ -2,7 +2,6 @@
 package slowtest
 
 import (
-	"flag"
 	"testing"
 )
 
@@ -11,13 +10,5 @@ func Skip(t testing.TB) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("slow test")
-	}
-}
-
-// Run is m.Run, unless the -short flag is set. New tests use Skip.
-func Run(m *testing.M) {
-	flag.Parse()
-	if !testing.Short() {
-		m.Run()
 	}
 }
