@@ -30,6 +30,8 @@ type updateCommand struct {
 // rawArguments keeps the remaining arguments byte for byte, like recordName.
 type rawArguments []string
 
+var _ kong.MapperValue = (*rawArguments)(nil)
+
 // Decode implements kong.MapperValue.
 func (a *rawArguments) Decode(decoder *kong.DecodeContext) error {
 	for _, token := range decoder.Scan.PopWhile(kong.Token.IsValue) {
