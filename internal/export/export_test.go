@@ -254,7 +254,7 @@ func TestExportFollowsAHandoffDuringItsMerge(t *testing.T) {
 	c.StopPeers(c.ListMembers(first)[:2])
 	c.WaitUntil(time.Minute, func() bool { return r.isDone })
 	r.requireComplete(c)
-	require.EqualValues(t, 7, r.ranges[0].MemberCount, "the members of the successor")
+	require.Less(t, r.duration, 15*time.Second, "the merge must not wait for its stall timeout")
 }
 
 func TestExportReadsMembersBehindNAT(t *testing.T) {
