@@ -5,7 +5,7 @@ files that are now only in git history. The [manual](../README.md#manual) descri
 
 | Area | Entries |
 |---|---|
-| Groups and admission | [Group size](group-size.md), [placement](placement.md), [term length and transfer volume](transfer-volume.md), [growth](growth.md), [full groups in public networks](full-groups.md) |
+| Groups and admission | [Group size](group-size.md), [placement](placement.md), [vacancy queues](vacancy-queues.md), [limits of the fault model](limits-of-the-fault-model.md), [term length and transfer volume](transfer-volume.md), [growth](growth.md), [full groups in public networks](full-groups.md) |
 | Agreement | [Reconfiguration](reconfiguration.md), [statements through collectors](statements.md), [linear membership traffic](membership-cost.md), [mass outages](mass-outages.md), [short lists](short-lists.md), [failing disks and replayed exits](failing-disks-and-replays.md) |
 | Handoff | [Checkpoints](checkpoint.md), [joint acknowledgements](joint-acknowledgements.md), *[pairwise reconciliation](reconcile.md)*, *[its cost](handoff-cost.md)*, *[its quota](transfer-quota.md)* |
 | Recovery | [Time to recover](storm-recovery.md), [without an operator](last-resort-recovery.md), [partial votes](partial-votes.md), [even partitions](partition-cost.md), [races with resizing](recovery-and-resizing.md), [ranges that never converged](campaign-failures.md), [restart of all processes](restart.md) |
@@ -32,6 +32,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Accepted directories displaced a newer group, and its saved writes were lost](accepted-directories-displace-a-newer-group.md)
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
 - [Ballots made deletions fail in a nearly full range](ballots-in-a-full-range.md)
+- [A degraded half took its healthy sibling down](merge-with-a-degraded-half.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)
 - [A blob with a lifetime asked an unavailable range for the time](blob-time-query.md)
 - [A power loss damaged the route cache and the saved port](caches-after-power-loss.md)

@@ -47,4 +47,4 @@ In a storm the queues overflow, and resignations gain as with one queue until th
 still selects the group. The guarantees state this as an assumption.
 
 **A failure that was not ours.** `TestSaturatedGroupReplacesItsDeadMembers` failed with the change. It fails on 4 of 48 seeds without it and on 3 of 48 with it; its own seed was among
-the latter. In two of those three, the successor was ready, and the old configuration lost its majority before a quorum had retired. [The cause is the slow reaction on a saturated processor](probe-timeout-at-a-load-peak.md).
+the latter. In the logs of all three, members of a successor were ready, and further crashes came before it was active. [The cause is the slow reaction on a saturated processor](probe-timeout-at-a-load-peak.md).

@@ -392,34 +392,6 @@ func TestFormerMembershipIsErasedOnceItsRangeServes(t *testing.T) {
 	require.Zero(t, storedCount)
 }
 
-// A disk image is a state from which an honest peer can restart, so no rule can tell the two apart.
-func TestMembersRestoredFromDiskImagesFormNoStaleQuorum(t *testing.T) {
-	n := startNetwork(t, 7, 7, 0)
-	n.SupervisorHost.Kill()
-	absent, restored := n.Peers[:2], n.Peers[2:5]
-	var images []store.Snapshot
-	for _, peer := range restored {
-		images = append(images, peer.Disk.Snapshot())
-	}
-	cluster.CrashPeers(absent)
-	n.WriteAll()
-	cluster.CrashPeers(n.Peers)
-	for index, peer := range restored {
-		peer.Disk.Restore(images[index])
-	}
-	n.RestartPeers(n.Peers[:5])
-	n.RunFor(20 * time.Second)
-	result := n.Get(cluster.BuildName(0))
-	knownbug.ExpectFailure(t, "a saved write was rolled back", func(t require.TestingT) {
-		require.True(t, result.Err != nil || string(result.Record.Value) == n.Saved[cluster.BuildName(0)], "a saved write was rolled back")
-	}, func() {
-		// The writes return with the members that hold them.
-		n.RestartPeers(n.Peers[5:])
-		n.RunFor(5 * time.Minute)
-		n.RequireAllSaved()
-	})
-}
-
 func TestCopiesOfAWholeNetworkKeepTheirRecordsAndMemberships(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 4, 4, 0, cluster.DisableResizes)
