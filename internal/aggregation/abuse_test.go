@@ -34,6 +34,7 @@ func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
 
 func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	for _, isKeyRepeated := range []bool{false, true} {
 		h, saved := static.NewHotRing(t, signPresence)
 		root, flooder, coldKey := h.Proofs[1].Config().Contact(0), h.AddReader(), saved.Key()

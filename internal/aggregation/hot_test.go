@@ -55,6 +55,7 @@ func signAbsence(h *static.HotRing, config *ring.Config, slots ring.Slots, reque
 
 func TestConcurrentReadersMoveToAggregatorsAndStayFresh(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	h, saved := static.NewHotRing(t, signPresence)
 	h.LossShare = 0.01
 	readers := make([]*static.Peer, 250)
@@ -89,6 +90,7 @@ func TestConcurrentReadersMoveToAggregatorsAndStayFresh(t *testing.T) {
 
 func TestReaderRejectsFaultyAttestations(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	type fixture struct {
 		*static.HotRing
 		old, current *record.Record
@@ -300,6 +302,7 @@ func TestReaderChoosesItsOwnAggregatorsIfSuggestionsFail(t *testing.T) {
 
 func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	h, saved := static.NewHotRing(t, signPresence)
 	static.KillPeers(h.Aggregators)
 	flooder, config := h.AddReader(), h.Proofs[0].Config()
@@ -344,6 +347,7 @@ func signBlob(c *static.Cluster) *record.Record {
 
 func TestHotBlobIsCachedOutsideItsGroup(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	h, blob := static.NewHotRing(t, signBlob)
 	static.ShedAllReads(h.Members)
 	for range 100 {

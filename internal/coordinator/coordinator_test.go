@@ -84,6 +84,7 @@ func growRing(t *testing.T, seed uint64) (c *testNetwork, duration time.Duration
 // About one seed in seven exceeds the limit.
 func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	var duration time.Duration
 	for seed := uint64(1); seed <= 100 && duration <= 3*time.Minute; seed++ {
 		_, duration = growRing(t, seed)
@@ -93,6 +94,7 @@ func TestKnownBugGrowthOfARingCanTakeOverThreeMinutes(t *testing.T) {
 
 func TestRingFollowsPopulation(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	var c *testNetwork
 	const seedCount = 13
 	var durations []time.Duration
@@ -210,6 +212,7 @@ func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 // In a group of 8, the supervisor needs 5 promises and the operator 3.
 func TestOperatorRecoversFromTheFewestPromises(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := startRing(t, 13)
 	recoverFrom := func(prefix keyspace.Prefix, promiseCount int) (ring.Ref, error) {
 		return c.runAction(func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) {

@@ -40,6 +40,7 @@ func (c *testNetwork) killOldestPeers(count int) {
 
 func TestOutageShowsWithinAMinute(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	for index, test := range []struct {
 		groupSize, killedCount int
 		expectedStep           string
@@ -95,6 +96,7 @@ func TestValuesAreUnknownAfterARestart(t *testing.T) {
 
 func TestChurnRaisesNoAlarm(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := newCluster(t, 24, 1)
 	c.AddPeers(24)
 	c.waitForRing(time.Minute, 2, 8)

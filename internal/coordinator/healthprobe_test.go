@@ -74,6 +74,7 @@ func (r *probedRing) countHealthsAfter(duration time.Duration) map[string]int {
 
 func TestProbesFindOneOutageAmong8192Groups(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	r := startProbedRing(t, 13)
 	r.failSlots(8192, 6, &message.VoteProbeReply{IsStalled: true, HasNewerConfig: true, SuspectCount: 64})
 	r.failSlots(8192, 2, nil)
@@ -87,6 +88,7 @@ func TestProbesFindOneOutageAmong8192Groups(t *testing.T) {
 
 func TestProbesOfAFailedRingAreLimited(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	r := startProbedRing(t, 9)
 	require.Equal(t, 512, r.countHealthsAfter(20 * time.Second)[HealthOK])
 	r.failSlots(512, 64, nil)
@@ -100,6 +102,7 @@ func TestProbesOfAFailedRingAreLimited(t *testing.T) {
 
 func TestDiagnosesOfMembersThatAnswer(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	for expectedHealth, reply := range map[string]*message.VoteProbeReply{
 		HealthUnavailable: {},
 		HealthReadOnly:    {CanRead: true},

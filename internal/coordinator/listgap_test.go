@@ -16,6 +16,7 @@ import (
 // The load test of package registrationload cannot require this, because it runs in real time with shortened intervals.
 func TestRestartOfTheSupervisorFailsNoChallengeAndDelaysNoList(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	const peerCount, depth = 64, 3
 	c := newCluster(t, peerCount, depth)
 	c.Parameters.Timing = ring.DefaultTiming()

@@ -17,6 +17,7 @@ import (
 
 func TestMovedSupervisorDoesNotSampleTheFirstPeersThatFindIt(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	for name, depth := range map[string]uint8{"intact, one group": 0, "intact": 2, "key alone": 2, "same key, one group": 0, "same key": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 40, depth)

@@ -46,6 +46,7 @@ func (c *testNetwork) loseMembers(count int) {
 
 func TestRecoveryThatWaitsForTheDiskIsNotOrderedLater(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := startSettledRing(t)
 	c.loseMembers(5)
 	c.RunFor(time.Minute)

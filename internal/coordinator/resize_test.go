@@ -16,6 +16,7 @@ import (
 // hold a slot in each.
 func TestSplitsWaitForRotation(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := newCluster(t, 8, 0)
 	c.Parameters.Timing.ResizeDelay = time.Second
 	c.AddPeers(8)
@@ -40,6 +41,7 @@ func TestSplitsWaitForRotation(t *testing.T) {
 // The ring has 1.9 slots per peer from the start, so its merges are due after 20 s.
 func TestStormRestartsTheDelayOfMerges(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := newCluster(t, 68, 4)
 	c.AddPeers(68)
 	c.waitForRing(10*time.Second, 16, 8)

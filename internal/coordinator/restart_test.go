@@ -16,6 +16,7 @@ import (
 
 func TestRestartRelearnsRingBeforeSigningLists(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	for _, state := range []string{"intact", "old backup", "backup before genesis", "key alone"} {
 		t.Run(state, func(t *testing.T) {
 			c := newCluster(t, 12, 0)
@@ -72,6 +73,7 @@ func TestGenesisIsDeliveredAfterCrash(t *testing.T) {
 
 func TestCutOffSupervisorDoesNotSampleTheRemainingPeers(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := newCluster(t, 40, 2)
 	c.AddPeers(40)
 	c.waitForRing(10*time.Second, 4, 8)

@@ -39,6 +39,7 @@ func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, key
 
 func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c, prefix := loseMembersAfterARevocation(t, 5)
 	recoverFromFewest := func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }
 	_, recoveryErr := c.runAction(recoverFromFewest, prefix)
@@ -53,6 +54,7 @@ func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
 
 func TestMajorityIsRecoveredWithinAMinuteAfterARevocation(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c, prefix := loseMembersAfterARevocation(t, 3)
 	isRecovered := func() bool {
 		return slices.ContainsFunc(c.Supervisor.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix == prefix && proof.Config().Generation > 0 })

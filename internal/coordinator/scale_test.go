@@ -44,6 +44,7 @@ func startLargeRing(t *testing.T, depth uint8) (*virtual.Network, *Supervisor) {
 
 func TestStatusOfALargeNetworkIsRefreshedInTheBackground(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	clock, s := startLargeRing(t, 9)
 	s.refill.isActive = false
 	peerCount := s.Status().PeerCount
@@ -122,6 +123,7 @@ func (r *challengeResponder) Call(to ring.Contact, _ message.Message, options rp
 
 func TestOnlyALongLossOfConnectivityPausesTheListsOfALargeRing(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	clock, s := startLargeRing(t, 10)
 	responder := &challengeResponder{sampler: s.sampler, isCutOff: true}
 	s.sampler.transport, s.refill.isActive = responder, false

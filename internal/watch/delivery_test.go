@@ -22,6 +22,7 @@ import (
 
 func TestWatchIsNotifiedAcrossReconfigurations(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := static.New(t)
 	peers := c.AddMembers(40)
 	proof := c.StartGroup("*", 1, peers[:16])
@@ -185,6 +186,7 @@ func countSentReads(c *static.Cluster) (readCount uint64) {
 
 func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	c := static.New(t)
 	proof := c.StartGroup("*", 1, c.AddMembers(64))
 	writer, watcher := c.AddReader(proof), c.AddReader(proof)

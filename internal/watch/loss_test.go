@@ -45,6 +45,7 @@ func requireRosterStates(t *testing.T, latest []lookup.GetResult, expected []*re
 
 func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	for name, loseSubscriptions := range map[string]func(c *static.Cluster, members []*static.Peer, watcher *static.Peer){
 		"members restart": func(c *static.Cluster, members []*static.Peer, _ *static.Peer) {
 			for _, p := range members {
@@ -207,6 +208,7 @@ func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
 
 func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
 	slowtest.Skip(t)
+	t.Parallel()
 	measureIdleBytes := func(keyCount int) uint64 {
 		c := static.New(t)
 		watcher := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))

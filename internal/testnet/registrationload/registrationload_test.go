@@ -2,14 +2,18 @@ package registrationload
 
 import (
 	"errors"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/overlay"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -53,5 +57,28 @@ func TestDefaultLinuxReceiveBufferSufficesForTheRatesOf300000Peers(t *testing.T)
 	for _, phase := range runLoad(t, 3000, "-overlay", overlayPath).Phases {
 		t.Logf("%s: %d drops in %.0f s, at up to %.0f datagrams a second", phase.Name, phase.DropCount, phase.Seconds, phase.PeakDatagramRate)
 		require.LessOrEqual(t, float64(phase.DropCount)/phase.Seconds, maxDropRate)
+	}
+}
+
+func TestEmulatedGroupsCertifyEpochsUnderChurn(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the peers need all of 127.0.0.0/8")
+	}
+	supervisorSocket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer supervisorSocket.Close()
+	options, key := Options{PeerCount: 128, ShardCount: 1, Speedup: 100}, identity.NewKey(identity.Seed{1})
+	g := &generator{options: options, network: buildNetwork(options), groupCount: 2}
+	g.network.Supervisor = ring.Contact{ID: key.ID(), Address: supervisorSocket.LocalAddr().(*net.UDPAddr).AddrPort()}
+	s, err := newShard(g.network, 1, 0, 1)
+	require.NoError(t, err)
+	defer s.socket.Close()
+	g.populateShard(s, 0, key)
+	s.clock.RunFor(10 * time.Second)
+	require.Len(t, s.online, options.PeerCount)
+	require.Len(t, s.groups, g.groupCount)
+	for _, emulated := range s.groups {
+		require.NotEmpty(t, emulated.proof.Steps)
+		require.NoError(t, emulated.proof.Verify(g.network))
 	}
 }
