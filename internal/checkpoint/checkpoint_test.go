@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
@@ -141,12 +142,28 @@ func TestCheckpointKeepsASavedWrite(t *testing.T) {
 	}
 }
 
-// Updates cannot be pruned, so all members must obtain a large index and many rare records.
 func TestHandoffOfManyPartialUpdatesSendsLittleTwice(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
+	require.Less(t, measureHandoffOverhead(t, 1), 3.0)
+}
+
+// On about one seed in four, members request records and the index again from saturated sources.
+func TestKnownBugHandoffOfManyPartialUpdatesCanSendThreeTimesTheirSize(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	var overhead float64
+	for seed := uint64(2); seed <= 30 && overhead <= 3; seed++ {
+		overhead = measureHandoffOverhead(t, seed)
+	}
+	knownbug.ExpectMiss(t, "sent bytes for each missing byte", overhead, 3, 3.75)
+}
+
+// measureHandoffOverhead returns the bytes that a handoff sends for each byte that its members lack.
+// Updates cannot be pruned, so all members must obtain a large index and many rare records.
+func measureHandoffOverhead(t *testing.T, seed uint64) float64 {
 	const updateCount, valueSize = 800, 1000
-	f := newFixture(t, 1, groupSize, syncgroup.SignRecords(t, updateCount, 1, valueSize)...)
+	f := newFixture(t, seed, groupSize, syncgroup.SignRecords(t, updateCount, 1, valueSize)...)
 	f.LossRate = 0.01
 	updates := syncgroup.SignRecords(t, updateCount, 2, valueSize)
 	f.scatterRecords(updates)
@@ -156,7 +173,7 @@ func TestHandoffOfManyPartialUpdatesSendsLittleTwice(t *testing.T) {
 	t.Logf("%d updates: %d bytes, %s", updateCount, byteCount, duration)
 	f.newcomer.RequireHolds(updates[:10]...)
 	const missingBytes = groupSize * updateCount / 2 * valueSize
-	require.Less(t, byteCount, uint64(3*missingBytes))
+	return float64(byteCount) / missingBytes
 }
 
 func TestHandoffEndsAlthoughAllCollectorsAreSilent(t *testing.T) {

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -96,6 +98,21 @@ func runCopyWithLookups(t *testing.T, seed uint64, c uplinkCase, callCount int) 
 	return delays, float64(copiedBytes) / n.Now().Seconds()
 }
 
+// About one seed in five misses the share that TestTrafficAdaptsToTheAvailableUplink expects on this link.
+func TestKnownBugDelayAndRandomLossCanStarveACopy(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	c := uplinkCase{rate: 2e6, lossShare: 0.1, queueLength: 200 * time.Millisecond, householdDelay: 650 * time.Millisecond}
+	var shares []float64
+	for seed := range uint64(32) {
+		_, bulkRate := runCopyWithLookups(t, seed, c, 1000)
+		shares = append(shares, bulkRate/DefaultUploadLimit)
+	}
+	slices.Sort(shares)
+	require.Greater(t, shares[len(shares)/2], 0.15, "median share of the upload limit")
+	knownbug.ExpectMiss(t, "lowest share of the upload limit", shares[0], 0.15, 0.02)
+}
+
 func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
 	slowtest.Skip(t)
 	const callCount, millisecond = 1000, time.Millisecond
@@ -114,6 +131,7 @@ func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
 		{name: "two faulty references", rate: 2e6, queueLength: 200 * millisecond, slowMemberCount: 2, maxAddedDelay: 20 * millisecond, minAnsweredShare: 1, minBulkShare: 0.85},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
 			for seed := range uint64(3) {
 				delays, bulkRate := runCopyWithLookups(t, seed, c, callCount)
 				t.Logf("%d of %d answered, delay p50 %v, p99 %v, copy %.0f bytes/s", len(delays), callCount, delays[len(delays)/2], delays[len(delays)*99/100], bulkRate)
