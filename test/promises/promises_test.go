@@ -58,6 +58,7 @@ func (r *run) listLocalFaults() []fault {
 		{"supervisor from its key, empty disks", r.restartWithEmptyDisks},
 		{"old disks, from before the replacements", r.restartWithOldDisks},
 		{"all killed", r.killAllProcesses},
+		{"all restored from backups", r.restoreWholeNetwork},
 	}
 }
 
@@ -119,7 +120,7 @@ func (r *run) replaceMembersWithoutSupervisor() {
 
 func (r *run) restartWithEmptyDisks() {
 	members := r.chooseMembers()
-	r.eraseDisk(r.supervisor, "supervisor.key")
+	r.eraseDisk(r.supervisor, "supervisor.key", "root.key")
 	r.restartProcesses(r.supervisor)
 	r.killProcesses(members...)
 	for _, p := range members {
