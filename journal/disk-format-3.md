@@ -37,6 +37,11 @@ only once the peer is confirmed, has caught up and has its new generation, so th
 
 The deletion removed 1,172 net lines of product code and 2,008 of tests (commits 502ca19, 0ae00b3 and 1a0369d). Two message kinds and two models went too.
 
+| Check | Result |
+|---|---|
+| 64 real peers and a supervisor of each of d1df40b, 770dcd6 and fa62737, on tmpfs, stopped and started with this release | No record or identity lost, reads after 6 to 7 s. Each old program refuses a migrated directory. The last two name both datagram versions; d1df40b had no such error |
+| 1,890 distinct stores that the recovery and restore tests of fa62737 wrote, with orders, reservations, acceptances and dormant identities | All open and run for a simulated minute, and leave no obsolete entry. Ten of them became fixtures |
+
 ## Limits
 
 - A backup of d1df40b or 770dcd6 has no marker. If a tool overwrites the files in place, sets their times to the present and deletes the marker, nothing reveals it, as with a disk image.

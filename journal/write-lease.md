@@ -43,6 +43,9 @@ One group of 64, virtual time, default timing, one seed unless stated.
 | Time until a clean isolation is noticed by 22, 43 and all 64 members, three seeds | 25 s, 32 to 33 s, 41 to 45 s |
 | `spec/fence.pml` | 2.0 million states. Nine mutants and three dropped assumptions each give a counterexample |
 
+The tester's sequence was repeated on 34 real peers with the default timing. Members that ran for 2 s during the command were sealed, and nothing was lost. Members that ran just before it,
+and returned afterwards without contact to anyone else, served their old value and saved none of five writes.
+
 Each of these mutants of the code fails at least one test: no fence, no expiry, no revocation, f grants, no reset number, no relearning, no exception for a reset of all keys,
 one half suffices, no renewal by registrations.
 

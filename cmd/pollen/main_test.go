@@ -260,3 +260,9 @@ func TestCompletion(t *testing.T) {
 	require.Subset(t, strings.Fields(s.run(0, "complete", "pollen", "ring", "reset", "--json").stdout), []string{"--discard-records"})
 	require.Equal(t, "text\njson\n", s.run(0, "complete", "pollen", "peer", "--log-format").stdout)
 }
+
+func TestRemovedNetworkCommandsNameTheirReplacements(t *testing.T) {
+	s := newShell(t)
+	require.Contains(t, s.run(exitUsage, "network", "accept-backup", "--data-dir", "peer").stderr, "pollen export")
+	require.Contains(t, s.run(exitUsage, "network", "confirm-new").stderr, "--new-ring")
+}

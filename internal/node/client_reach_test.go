@@ -14,7 +14,7 @@ import (
 func (n *testNetwork) getFirstHealth() string { return n.Supervisor.Status().Groups[0].Health }
 
 // startRelayedGroup returns a network whose peers are public, but have all restarted as relayed. Without
-// hasNewPorts, as beside a supervisor of release 770dcd6, nobody can dial them back.
+// hasNewPorts, nobody can dial them back.
 func startRelayedGroup(t *testing.T, hasNewPorts bool) *recorder {
 	r := startRecording(startNetwork(t, 4, 4, 0))
 	r.HasNewPorts = hasNewPorts

@@ -140,7 +140,7 @@ func TestRosterReportsExpiryAfterSuspend(t *testing.T) {
 	}
 }
 
-// Members of earlier releases do not answer a check.
+// Faulty members may ignore a check.
 func TestRosterNeedsNoQuorumReadsWithoutChecks(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(7)
