@@ -69,7 +69,7 @@ func TestCommittedGroupCountsAfterAllItsFirstMembersHaveLeft(t *testing.T) {
 	first, old := abandoned.First.Config(), abandoned.Sources.Groups[0].Config
 	c.SendDecision(first, func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(first, old)[:groupSize]) })
 	c.WaitUntil(time.Minute, func() bool { return c.Supervisor.Proofs()[0].Config().Epoch > first.Epoch })
-	c.SendDecision(c.FindHealthyGroup(wholeRing))
+	c.SendDecision(c.WaitUntilHealthy(time.Minute)[0])
 	c.RunFor(10 * time.Minute)
 
 	l := c.SignReset(abandoned.Resets, wholeRing, 0)
@@ -105,12 +105,20 @@ func TestResetCannotCommitAfterALaterOneHasSealedItsSources(t *testing.T) {
 func TestLaterResetFindsTheWritesOfAGroupThatOpenedUnknownToIt(t *testing.T) {
 	slowtest.Skip(t)
 	c := startRing(t, 30, 0)
-	first := loadWithoutCommit(c)
+	first, old := c.SignReset(nil, wholeRing, 0), c.FindHealthyGroup(wholeRing)
+	first.Publish()
+	first.Seal()
+	// No old member is in the new group, so only the commit links the two.
+	draft, err := first.TrySample()
+	require.NoError(t, err)
+	draft.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize])
+	require.NoError(t, first.TryStart(draft))
+	first.Load()
 	second := c.SignReset(first.Resets, wholeRing, 0)
 	second.Host.Pause()
 	require.Equal(t, groupSize, first.Commit())
 	// The commit is durable.
-	restartWithFirstFile(c, c.ListMembers(first.Sources.Groups[0].Config))
+	restartWithFirstFile(c, c.ListMembers(old))
 	first.Open()
 	c.WriteAll()
 

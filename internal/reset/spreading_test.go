@@ -106,7 +106,7 @@ func TestQuorumThatRestartsAfterAResetAnswersNoRead(t *testing.T) {
 			// The informant is far away, and the members are near each other.
 			isOld := cluster.CollectAddresses(members)
 			c.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-				c.Deliver(map[bool]time.Duration{true: time.Millisecond, false: 150 * time.Millisecond}[isOld[packet.From] && isOld[packet.To]], packet)
+				c.Deliver(map[bool]time.Duration{true: time.Millisecond, false: 400 * time.Millisecond}[isOld[packet.From] && isOld[packet.To]], packet)
 			})
 			restartWithFirstFile(c, members)
 			require.False(t, c.RunUntil(time.Minute, func() bool {

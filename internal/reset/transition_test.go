@@ -23,6 +23,13 @@ import (
 
 func isFrozen(status group.Status) bool { return status.State == "frozen" }
 
+func listSourceRefs(l *cluster.Loader) (refs []ring.Ref) {
+	for _, source := range l.Sources.Groups {
+		refs = append(refs, source.Config.Ref)
+	}
+	return refs
+}
+
 // sealWidening signs resets until one covers all that it must, and returns its loader with the lowest count of sealed members.
 func sealWidening(c *cluster.Cluster, previous *ring.ResetList, prefix keyspace.Prefix) (l *cluster.Loader, sealedCount int) {
 	var starts []*ring.Proof
@@ -88,10 +95,43 @@ func TestSuccessorThatIsNotActiveNeedsItsPredecessor(t *testing.T) {
 	l := c.SignReset(nil, wholeRing, 0)
 	l.Starts = []*ring.Proof{ring.Countersign(c.SupervisorKey, successor)}
 	require.Equal(t, groupSize, l.Seal())
+	require.ElementsMatch(t, []ring.Ref{old.Ref, successor.Ref}, listSourceRefs(l))
 	c.Faults = cluster.Faults{}
 	l.Publish()
 	l.Finish()
 	c.RequireAllSaved()
+}
+
+func TestResetSealsARecoveryThatOnlyOneMemberHasPromised(t *testing.T) {
+	c := startRing(t, 30, 0)
+	old := c.FindHealthyGroup(wholeRing)
+	plan := cluster.BuildRecovery(old)
+	plan.Config.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize])
+	promiser := c.ListMembers(old)[0]
+	c.IsWithheld = func(peer *cluster.Peer, _ message.Message) bool { return peer == promiser }
+	c.Client.Transport.Send(promiser.Status().Contact, &message.Description{Succession: plan, Order: ring.SignOrder(c.SupervisorKey, plan.Config, 0)})
+	c.WaitUntil(time.Second, func() bool { return c.HasMembership(isPromised) })
+
+	l := c.SignReset(nil, wholeRing, 0)
+	require.Equal(t, groupSize, l.Seal())
+	require.ElementsMatch(t, []ring.Ref{old.Ref, plan.Config.Ref}, listSourceRefs(l))
+}
+
+// The members have heard of the split through the countersignature of the lower half, which proves no upper half.
+func TestResetSealsBothHalvesOfASplitOfWhichOneHasAProof(t *testing.T) {
+	c := startRing(t, 30, 0)
+	old := c.FindHealthyGroup(wholeRing)
+	lower := *old
+	lower.Origin, lower.Prefix, lower.Epoch, lower.Predecessors = ring.OriginSplit, lowerHalf, old.Epoch+1, []ring.Hash{old.Hash()}
+	c.IsWithheld = func(_ *cluster.Peer, m message.Message) bool { return cluster.CarriesCheckpointVote(m) }
+	c.SendToRange(lowerHalf.FirstKey(), &message.Description{
+		Succession: ring.Succession{Config: &lower, Predecessors: []*ring.Config{old}}, Proof: ring.Countersign(c.SupervisorKey, &lower),
+	})
+	c.WaitUntil(time.Second, func() bool { return c.HasMembership(isFrozen) })
+
+	l := c.SignReset(nil, wholeRing, 0)
+	require.Equal(t, groupSize, l.Seal())
+	require.ElementsMatch(t, []ring.Ref{old.Ref, lower.Ref, lower.OtherHalf().Ref}, listSourceRefs(l))
 }
 
 func TestResetOfAHalfWidensDuringAMerge(t *testing.T) {
