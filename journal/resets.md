@@ -40,6 +40,17 @@ We also considered these, without building them:
   The keys of a sealed membership are never discarded.
 - The round of a promise held the generation in its upper half. With 64 bits that drops the reset number, so one bit says that the number has risen. Two resets of the
   sibling during one stalled merge can delay its recovery by a few plans.
+- We built a gate that kept a restarted member from voting for up to 2 s, while it asks others for resets (e992c9f). No test failed without it. Members that restart
+  together give their first vote after 5.4 s anyway (simulated, groups of 1, 4 and 10), because restarted sources count only after a grace period. We removed the gate.
+- Of 17 mutants of the code, 6 survived the first tests. Old members that were sampled into the new group supplied the missing records when it caught up, so the tests
+  now check the sources too.
+
+## Spreading
+
+Dismissals are gone, and the supervisor calls no old member. A group that returns from a partition stops at its next contact with an informed process: after 0.25 s in the
+simulation with a supervisor, and after 4 s without one. The latter first took over 10 minutes, because in a ring of one group its members knew only each other. They now
+also ask the candidates of their list. The bound is the retry interval of a registration, a third of a lease, where dismissals took 10 s. The write fence covers that time
+for a group that was interrupted.
 
 ## Costs
 

@@ -31,8 +31,6 @@ type sealing struct {
 	// committed holds the first configurations that their loaders may have opened.
 	committed          []*ring.Proof
 	cancelSealedReview env.Cancel
-	// awaitsResets is set while a restarted peer asks others for their resets.
-	awaitsResets bool
 }
 
 // ApplyResets seals the memberships, and stops the learners, that the resets of the network have invalidated.
@@ -51,12 +49,6 @@ func (g *Manager) ApplyResets() {
 		}
 	}
 	g.reviewSealed()
-}
-
-// AwaitResets stops all votes until the result runs.
-func (g *Manager) AwaitResets() (resume func()) {
-	g.awaitsResets = true
-	return func() { g.awaitsResets = false }
 }
 
 // SampleCandidates returns up to count random reachable candidates of the peer's groups. In a small ring,

@@ -11,7 +11,6 @@ import (
 func (m *membership) getVotePermission() lifecycle.Permission {
 	return m.state.GetVotePermission(lifecycle.Conditions{
 		AllowsPartialVotes: m.allowsPartialVotes(),
-		AwaitsResets:       m.manager.awaitsResets,
 		IsLoading:          m.config.IsLoading(),
 		IsListExhausted:    m.config.IsListExhausted(),
 		IsFenced:           m.isFenced(),

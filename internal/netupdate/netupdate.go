@@ -121,25 +121,21 @@ func (s *Service) checkBootstrapPeer() {
 		return
 	}
 	s.nextBootstrapCheckAt = s.env.Now() + s.getBootstrapCheckInterval()
-	contact, hasBootstrapPeers := s.network.Supervisor, len(s.network.Bootstrap) > 0
-	if hasBootstrapPeers {
-		contact = s.takeBootstrapPeer()
+	retrySoon := func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 }
+	if len(s.network.Bootstrap) == 0 {
+		s.compareRevisions(s.network.Supervisor, retrySoon)
+		return
 	}
-	s.compareRevisions(contact, func(isAnswered bool) {
-		if isAnswered {
-			return
-		}
-		s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4
-		if hasBootstrapPeers {
-			s.compareRevisions(s.network.Supervisor, func(bool) {})
-		}
+	s.compareRevisions(s.takeBootstrapPeer(), func() {
+		retrySoon()
+		s.compareRevisions(s.network.Supervisor, func() {})
 	})
 }
 
 // CheckNextBootstrapPeer compares revisions with one bootstrap peer now, if there is any.
 func (s *Service) CheckNextBootstrapPeer() {
 	if len(s.network.Bootstrap) > 0 {
-		s.compareRevisions(s.takeBootstrapPeer(), func(bool) {})
+		s.compareRevisions(s.takeBootstrapPeer(), func() {})
 	}
 }
 
@@ -156,10 +152,8 @@ func (s *Service) extendCheck(peer ring.Contact) {
 		return
 	}
 	s.checkedPeers = append(s.checkedPeers, peer.ID)
-	s.compareRevisions(peer, func(isAnswered bool) {
-		if !isAnswered {
-			s.checkedPeers = slices.DeleteFunc(s.checkedPeers, func(id identity.ID) bool { return id == peer.ID })
-		}
+	s.compareRevisions(peer, func() {
+		s.checkedPeers = slices.DeleteFunc(s.checkedPeers, func(id identity.ID) bool { return id == peer.ID })
 	})
 }
 
@@ -175,38 +169,37 @@ func (s *Service) SearchForSupervisor() {
 func (s *Service) compareWithSample(count int) {
 	if !s.isClient() {
 		for _, peer := range s.options.SampleContacts(count) {
-			s.compareRevisions(peer, func(bool) {})
+			s.compareRevisions(peer, func() {})
 		}
 	}
 }
 
 // compareRevisions first discovers an unknown ID, and that of the supervisor, whose key may have been replaced.
-func (s *Service) compareRevisions(peer ring.Contact, onDone func(isAnswered bool)) {
+func (s *Service) compareRevisions(peer ring.Contact, onFailure func()) {
 	if peer.ID != s.network.Supervisor.ID && peer.ID != (identity.ID{}) {
-		s.sendRevision(peer, onDone)
+		s.sendRevision(peer, onFailure)
 		return
 	}
 	s.Discover(peer.Address, callTimeout, func(id identity.ID, err error) {
 		if err != nil {
-			onDone(false)
+			onFailure()
 			return
 		}
-		s.sendRevision(ring.Contact{ID: id, Address: peer.Address}, onDone)
+		s.sendRevision(ring.Contact{ID: id, Address: peer.Address}, onFailure)
 	})
 }
 
-func (s *Service) sendRevision(peer ring.Contact, onDone func(isAnswered bool)) {
+func (s *Service) sendRevision(peer ring.Contact, onFailure func()) {
 	request := s.describeRevision()
 	rpc.Call(s.Transport, peer, request, rpc.CallOptions{Timeout: callTimeout, ReplySize: updateSize}, func(reply *message.NetworkRevision, err error) {
 		if err != nil {
-			onDone(false)
+			onFailure()
 			return
 		}
 		if offer := s.buildMessage(reply); offer.Update != nil || offer.Resets != nil {
 			s.Transport.Call(peer, offer, rpc.CallOptions{Timeout: callTimeout}, func(message.Message, error) {})
 		}
 		s.accept(reply)
-		onDone(true)
 	})
 }
 

@@ -33,29 +33,17 @@ func (s *Service) NoteResetCount(sender ring.Contact, count int) {
 	askedAt, _ := s.claimants.Peek(sender.ID)
 	if !env.IsRecent(askedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, fetchRate) {
 		s.claimants.Add(sender.ID, max(now, 1))
-		s.sendRevision(sender, func(bool) {})
+		s.sendRevision(sender, func() {})
 	}
 }
 
-// CheckAtStart asks the supervisor, a bootstrap peer and the members of sample for a newer list. onDone runs once all have
-// answered, and within the timeout of one call: a group must serve although none of them runs.
-func (s *Service) CheckAtStart(sample []ring.Contact, onDone func()) {
-	contacts := append(slices.Clone(sample[:min(len(sample), checkSize)]), s.network.Supervisor)
-	if len(s.network.Bootstrap) > 0 {
-		contacts = append(contacts, s.takeBootstrapPeer())
+// CheckAtStart asks the supervisor, a bootstrap peer and a few of candidates for a newer list. Members that restart together
+// vote only after the grace period of their catch-up, which leaves time for the answers.
+func (s *Service) CheckAtStart(candidates []ring.Contact) {
+	for _, contact := range slices.Concat(candidates[:min(len(candidates), checkSize)], []ring.Contact{s.network.Supervisor}) {
+		s.compareRevisions(contact, func() {})
 	}
-	cancelTimeout, pendingCount := s.env.After(callTimeout, onDone), len(contacts)
-	for _, contact := range contacts {
-		s.compareRevisions(contact, func(isAnswered bool) {
-			if isAnswered {
-				pendingCount--
-			}
-			if isAnswered && pendingCount == 0 {
-				cancelTimeout()
-				onDone()
-			}
-		})
-	}
+	s.CheckNextBootstrapPeer()
 }
 
 // LoadResets gives network the list of resets in s, unless its own includes that one. The store prevails in a

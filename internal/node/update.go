@@ -39,10 +39,10 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 	return updates
 }
 
-// checkResetsAtStart keeps the restored memberships from voting until other processes had the time to name a reset.
+// checkResetsAtStart asks whether a reset has replaced the restored memberships, whose other members may not know either.
 func (n *Node) checkResetsAtStart() {
 	if n.updates != nil && len(n.Groups.Statuses()) > 0 {
-		n.updates.CheckAtStart(n.Groups.SampleCandidates(ring.MaxGroupSize), n.Groups.AwaitResets())
+		n.updates.CheckAtStart(n.Groups.SampleCandidates(ring.MaxGroupSize))
 	}
 }
 

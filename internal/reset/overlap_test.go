@@ -126,6 +126,7 @@ func TestLaterResetFindsTheWritesOfAGroupThatOpenedUnknownToIt(t *testing.T) {
 	second.Host.Resume()
 	second.Starts = first.Starts
 	require.GreaterOrEqual(t, second.Seal(), quorum)
+	require.Equal(t, first.Resets.GetLastNumber(), second.Sources.Groups[0].Config.ResetNumber())
 	c.RestartSupervisor()
 	second.Publish()
 	second.Finish()

@@ -46,7 +46,6 @@ func TestVotePermission(t *testing.T) {
 		"promised":                      {active | Frozen | Promised, continuing, none},
 		"retired":                       {active | Frozen | Retired, continuing, none},
 		"replaced without a retirement": {active | Frozen | Replaced, continuing, none},
-		"restarted, asking for resets":  {active, Conditions{AwaitsResets: true}, none},
 		"sealed":                        {active | Stopped, Conditions{}, none},
 		"loading":                       {active, Conditions{IsLoading: true}, Permission{Write: WriteLoad}},
 		"loading and fenced": {active, Conditions{IsLoading: true, IsFenced: true},
@@ -62,9 +61,8 @@ func TestVotePermission(t *testing.T) {
 func listInputs() iter.Seq2[State, Conditions] {
 	return func(yield func(State, Conditions) bool) {
 		for state := range 2 * Stopped {
-			for bits := range 1 << 7 {
-				conditions := Conditions{bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0, bits&16 != 0, bits&32 != 0,
-					bits&64 != 0}
+			for bits := range 1 << 6 {
+				conditions := Conditions{bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0, bits&16 != 0, bits&32 != 0}
 				if !yield(state, conditions) {
 					return
 				}

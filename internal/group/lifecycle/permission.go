@@ -16,8 +16,6 @@ type Conditions struct {
 	// IsContinuing says that the member counts in a joint quorum, and is neither frozen nor promised in a successor,
 	// whose next takeover could else miss the write. See spec/joint.pml.
 	IsContinuing bool
-	// AwaitsResets says that the peer has just restarted, and asks other processes whether a reset has sealed it.
-	AwaitsResets bool
 }
 
 // Read is the kind of vote that a member may give on a read.
@@ -62,7 +60,7 @@ func (s State) GetVotePermission(c Conditions) Permission {
 	case c.IsLoading && write == WriteOrdinary:
 		// The loader needs no fence: a later reset refuses its commit.
 		return Permission{Write: WriteLoad}
-	case c.IsLoading || c.AwaitsResets:
+	case c.IsLoading:
 		return Permission{}
 	case c.IsFenced || c.IsListExhausted:
 		return Permission{Read: read}
