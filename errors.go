@@ -26,8 +26,8 @@ var (
 	// ErrOutcomeUnknown accompanies the error of a write that may be or become the latest version.
 	// Unless it is a revocation, it never replaces a write that begins after the error.
 	ErrOutcomeUnknown = lookup.ErrOutcomeUnknown
-	// ErrReopened accompanies ErrUnavailable if an operator reopened the range of the address
-	// after it had lost its records. Reads succeed again once the owner has written.
+	// ErrReopened accompanies ErrUnavailable if a reset has discarded the records of the range
+	// of the address. Reads succeed again once the owner has written.
 	ErrReopened = lookup.ErrReopened
 	// ErrVersionLost accompanies ErrUnavailable if the network has only older versions than one that this client
 	// has returned, whose write was not saved. Reads and watches continue once the owner has written again.

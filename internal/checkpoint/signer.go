@@ -108,7 +108,7 @@ func (g *signer) setFrozenState(index store.Index) {
 }
 
 // discardKeys removes keys that were never saved in the predecessor's era. The store keeps those of
-// an earlier era, because it may hold the last copy of a write that was saved before a reopening.
+// an earlier era, because it may hold the last copy of a write that was saved before a reset.
 func (g *signer) discardKeys(keys []keyspace.Key) {
 	for _, key := range keys {
 		entry, _ := g.frozen.Lookup(key)

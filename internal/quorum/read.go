@@ -90,7 +90,7 @@ func (o ReadOutcome) IsFinal() bool { return o >= ReadLive }
 // and more than f of those votes must be complete.
 func (t *Tally) DecideRead(read Read) ReadOutcome {
 	held := read.Held
-	// ReadReopened returns no version, so a minimum version from before the reopening does not prevent it.
+	// ReadReopened returns no version, so a minimum version of an earlier era does not prevent it.
 	isReopened := !held.Record.IsValidInEra(t.config.Era) && read.MinVersion.Era() < t.config.Era
 	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && (isReopened || held.Version.Compare(read.MinVersion) >= 0)
 	if !isEligible || !t.IsDecisive(t.ListAtMost(held.Version)) {

@@ -24,7 +24,7 @@ const (
 	// MaxExpiresAt is the last second of the year 9999.
 	MaxExpiresAt = 253402300799
 	// EraShift is the position of the era in a sequence number. The era of a range is zero
-	// until an operator reopens it, and a range accepts only sequence numbers of its own era.
+	// until a reset discards its records, and a range accepts only sequence numbers of its own era.
 	EraShift = 52
 	// RevocationSequence is the sequence of every revocation, and of no other record.
 	RevocationSequence uint64 = math.MaxUint64
@@ -256,7 +256,7 @@ func (r *Record) IsObsoleteBallot() bool {
 }
 
 // IsValidInEra reports whether a range in era may accept and serve r, which is nil for an absent
-// key. A reopened range may have lost a newer version of any record that is not final.
+// key. A range in a new era may have lost a newer version of any record that is not final.
 func (r *Record) IsValidInEra(era uint16) bool {
 	if r == nil {
 		return era == 0

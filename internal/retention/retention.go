@@ -1,5 +1,5 @@
 // Package retention decides how long a peer keeps the records of ranges that it no longer holds.
-// Those of a range that is stalled or reopened may be the last copies, so nothing is deleted until
+// Those of a range that is stalled or in a new era may be the last copies, so nothing is deleted until
 // the range's current group is seen to serve it.
 package retention
 
@@ -81,7 +81,7 @@ func (c *Collector) CollectRecords() {
 		}
 	}
 	if c.IsFull() && !wasFull {
-		c.env.Logger().Warn("the copies of stalled or reopened ranges exceed their limit: taking no new slots", "byte_count", c.overdueBytes, "byte_limit", c.options.MaxBytes)
+		c.env.Logger().Warn("the copies of stalled or discarded ranges exceed their limit: taking no new slots", "byte_count", c.overdueBytes, "byte_limit", c.options.MaxBytes)
 	}
 }
 
@@ -115,7 +115,7 @@ func (c *Collector) listReleasedRanges(prefix keyspace.Prefix, held []keyspace.P
 	return []releasedRange{released}
 }
 
-// holdsEarlierEra reports whether the store has a record in prefix from before the reopening that began era.
+// holdsEarlierEra reports whether the store has a record in prefix from before era.
 func (c *Collector) holdsEarlierEra(prefix keyspace.Prefix, era uint16) bool {
 	for entry := range c.store.Entries(prefix) {
 		if entry.Version.Era() < era && c.hasEra(entry) {
