@@ -1,0 +1,194 @@
+package faultinjection_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"pollen.example/pollen/internal/testnet/overlay"
+)
+
+const (
+	moduleRoot     = "../../.."
+	agreementPath  = "internal/agreement/agreement.go"
+	permissionPath = "internal/group/lifecycle/permission.go"
+	registersPath  = "internal/replica/registers.go"
+	lostWrite      = "saved write lost|promise lost|fence lost|stale read|incomplete takeover"
+	// These match a scripted test of agreement that expected no vote.
+	unexpectedPrevote   = `Claim\(nil\)\s+actual +: \S+Kind:0x2,`
+	unexpectedPrecommit = `Claim\(nil\)\s+actual +: \S+Kind:0x3,`
+)
+
+// mutation changes one product file, for one build only.
+type mutation struct {
+	name, path string
+	// replacements holds pairs of an original text and its replacement.
+	replacements []string
+	// expectedFailure is a regular expression.
+	expectedFailure string
+}
+
+func buildVoteSumMutation(expectedFailure string) mutation {
+	return mutation{
+		"joint_and_ordinary_votes_add_up", "internal/quorum/write.go",
+		[]string{"	return ordinary\n", "	return ordinary | largest\n", "		return largest\n", "		return ordinary | largest\n"}, expectedFailure,
+	}
+}
+
+// campaignMutations are found by random faults.
+var campaignMutations = []mutation{
+	{
+		"skipped_freeze", permissionPath,
+		[]string{"case stage == StageActive ||", "case stage == StageActive || stage == StageFrozen ||"}, lostWrite + "|frozen acknowledgement",
+	},
+	{
+		"acknowledgement_before_fsync", "internal/replica/write.go",
+		[]string{"v.store.Sync(", "v.store.Sync(func() {}); v.env.After(0, "},
+		lostWrite + "|early acknowledgement",
+	},
+	{
+		"majority_as_quorum", "internal/ring/config.go",
+		[]string{"return 2*c.Size()/3 + 1", "return c.Size()/2 + 1"}, lostWrite + "|two successors",
+	},
+	{
+		"lock_ignored", agreementPath,
+		[]string{"case lock != nil:", "case false:", "if m.state.Lock != nil {", "if false {"}, "two successors",
+	},
+	{
+		"no_catch_up_after_restart", "internal/group/state.go",
+		[]string{"m.state.Add(lifecycle.TookOver)", "m.state.Add(lifecycle.TookOver); m.markCaughtUp()"}, lostWrite + "|early vote",
+	},
+	{
+		"reads_after_retirement", permissionPath,
+		[]string{"case stage <= StageFrozen &&", "case !s.Has(Promised) &&"}, lostWrite,
+	},
+	buildVoteSumMutation(lostWrite),
+	{
+		"partial_votes_count_as_complete", "internal/group/vote.go",
+		[]string{"IsPartial: permission.Read == lifecycle.ReadPartial", "IsPartial: false"}, lostWrite,
+	},
+	{
+		"late_takeover_from_f_sources", "internal/group/takeover.go",
+		[]string{"Threshold: m.config.FaultLimit() + 1, Grace", "Threshold: m.config.FaultLimit(), Grace"}, lostWrite,
+	},
+	{
+		"put_without_a_promise", "internal/lookup/keywrite.go",
+		[]string{"default:\n\t\t\tw.prepare()", "case w.sign(0):\n\t\t\tw.send()"}, "promise lost|misordered write",
+	},
+	{
+		"higher_promise_not_reported", registersPath,
+		[]string{"case highest.Version != version:", "case false:"}, "misordered write",
+	},
+	{
+		"next_sequence_ignores_promises", "internal/lookup/sequence.go",
+		[]string{"IncludesPromises: true", "IncludesPromises: false"}, "misordered write",
+	},
+	{
+		"put_ignores_a_fence", registersPath,
+		[]string{"case allowsNewer && fence.Version.Compare(version) > 0:", "case false:"}, "skipped write",
+	},
+	{
+		"newer_base_not_tested", "internal/lookup/conditional.go",
+		[]string{"case newer == nil:", "case true:"}, "skipped write",
+	},
+	{
+		"equal_records_share_a_fence", registersPath,
+		[]string{" || !v.holdsProof(r)", ""}, "skipped write: two conditional writes",
+	},
+	{
+		"contested_put_signs_again", "internal/lookup/keywrite.go",
+		[]string{"r.onDone = func(result roundResult) {", "r.onDone = func(result roundResult) { if errors.Is(result.err, errContested) { w.prepare(); return }"},
+		"second effect",
+	},
+	{
+		"sent_write_reports_no_effect", "internal/lookup/write.go",
+		[]string{"if err == nil || !isSent {", "if true {"}, "denied effect",
+	},
+	{
+		"reset_drops_promises", "internal/loader/upload.go",
+		[]string{"return !r.IsValidInEra(u.era)", "return r.Role != record.RoleRecord"}, "a promise from before|a fence from before|promise lost|fence lost",
+	},
+	{
+		"sealed_member_keeps_voting", "internal/group/seal.go",
+		[]string{"if g.network.Resets.IsReplaced(m.config.Ref) {", "if false {"}, lostWrite,
+	},
+	{
+		"sealed_member_names_no_successor", "internal/group/seal.go",
+		[]string{"range g.listSealedSuccessors(config) {", "range g.listSealedSuccessors(config)[:0] {"}, lostWrite,
+	},
+	{
+		"loading_group_answers_reads", permissionPath,
+		[]string{"Permission{Write: WriteLoad}", "Permission{read, WriteLoad}"}, lostWrite,
+	},
+	{
+		"anyone_opens_a_group", "internal/group/loading.go",
+		[]string{"g.network.Resets.IsLoader(request.From, m.config.Prefix) && ", "", " && m.network.Resets.VerifyOpen(m.config, *signature)", ""},
+		lostWrite,
+	},
+	{"no_write_fence", permissionPath, []string{"case c.IsFenced || ", "case "}, lostWrite},
+	{
+		"write_lease_from_f_members", "internal/group/writelease.go",
+		[]string{"requiredCount := config.FaultLimit() + 1", "requiredCount := config.FaultLimit()"}, lostWrite,
+	},
+}
+
+// scriptedMutations need schedules that random faults seldom produce.
+var scriptedMutations = []struct {
+	mutation
+	testName string
+}{
+	{mutation{
+		"unverified_lock", agreementPath,
+		[]string{" && lock.Prevotes.Verify(m.config, ring.ClaimPrevote, lock.Config.Hash(), m.config.Quorum()) == nil", ""}, unexpectedPrecommit,
+	}, "TestLockWithAnInvalidCertificateIsIgnored"},
+	{mutation{
+		"lock_from_a_lower_round", agreementPath,
+		[]string{"lock.Prevotes.Round > m.state", "lock.Prevotes.Round != m.state"}, "the lock moved to a lower round",
+	}, "TestLockMovesOnlyToAHigherRound"},
+	{mutation{
+		"unjustified_prevote", agreementPath,
+		[]string{"input.Values.IsJustified(m.proposal) && ", ""}, unexpectedPrevote,
+	}, "TestUnjustifiedProposalGetsNoPrevote"},
+	{mutation{
+		"second_prevote", agreementPath,
+		[]string{"case m.hasPrevoted(input.Statements, m.state.Round):", ""}, unexpectedPrevote,
+	}, "TestMemberPrevotesOncePerRound"},
+	{mutation{
+		"late_precommit", agreementPath,
+		[]string{"; m.state.GetLockRound() == round", "; m.state.Lock != nil"}, `actual +: [^\n]+Kind:0x3, Round:0x1,`,
+	}, "TestLockFromAnEarlierRoundGetsNoPrecommit"},
+	{mutation{
+		"state_forgotten_on_restart", "internal/group/state.go",
+		[]string{"m.slot, saved.agreement)", "m.slot, agreement.State{})"}, "the restart forgot the round",
+	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
+	{mutation{
+		"vote_before_fsync", "internal/group/gossip.go",
+		[]string{"m.store.Sync(func() {", "m.store.Sync(func() {}); m.env.After(0, func() {"}, "the precommit left before it was durable",
+	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
+	{buildVoteSumMutation("joint_and_ordinary_ones_do_not_add_up"), "TestWriteRule"},
+	{mutation{
+		"joint_vote_of_a_departing_member", "internal/quorum/write.go",
+		[]string{"largest = equal & continuing", "largest = equal"}, "joint_ones_of_departing_members_do_not_count",
+	}, "TestWriteRule"},
+	{mutation{
+		"joint_key_discarded", "internal/group/handoff.go", []string{" && !m.joint.Keys[key]", ""}, "Should be false",
+	}, "TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore"},
+	{mutation{
+		"joint_vote_after_the_next_freeze", "internal/group/joint.go", []string{" || v.member.state.GetStage() >= lifecycle.StageFrozen", " || v.member.state.GetStage() > lifecycle.StageRetired"}, "in the successor",
+	}, "TestJointAcknowledgementsEndWhenEitherMembershipMovesOn"},
+}
+
+// writeOverlay returns the path of a `go build -overlay` file that applies bug.
+func writeOverlay(t *testing.T, bug mutation) string {
+	t.Helper()
+	return overlay.Write(t, filepath.Join(moduleRoot, bug.path), bug.replacements...)
+}
+
+// The tests that run the mutations need the build tag, and would not show that a change of the product has outdated one.
+func TestMutationsMatchTheProduct(t *testing.T) {
+	for _, bug := range campaignMutations {
+		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug) })
+	}
+	for _, bug := range scriptedMutations {
+		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug.mutation) })
+	}
+}
