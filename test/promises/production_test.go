@@ -177,6 +177,7 @@ func (r *productionRun) restoreMembers() {
 func (r *productionRun) listFaults() []fault {
 	return []fault{
 		{"turnover", r.turnOverPeers},
+		{"reset, with the command killed", r.resetRange},
 		{"26 members crash", func() { r.crashMembers(r.chooseVictims(26, productionFaultLimit/2)) }},
 		{"26 members restart at new addresses", r.moveMembers},
 		{"23 members pause until they are replaced", r.pauseUntilRecovered},

@@ -48,12 +48,13 @@ type fault struct {
 
 func newRun(n *network) *run { return &run{workload: &workload{network: n, startedAt: time.Now()}} }
 
-// listLocalFaults returns faults that, except for the last two, make at most faultLimit members of a group faulty.
+// listLocalFaults returns faults that, except for the reset and the last two, make at most faultLimit members of a group faulty.
 func (r *run) listLocalFaults() []fault {
 	return []fault{
 		{"kill and restart", r.restartWithIntactDisks},
 		{"old disks, from the last restart", r.restartWithOldDisks},
 		{"pause", r.pauseMembers},
+		{"reset, with the command killed", r.resetRange},
 		{"supervisor down, members replaced", r.replaceMembersWithoutSupervisor},
 		{"supervisor from its key, empty disks", r.restartWithEmptyDisks},
 		{"old disks, from before the replacements", r.restartWithOldDisks},
