@@ -20,8 +20,8 @@ func TestConditionsOfPartialVotes(t *testing.T) {
 	} {
 		m := &membership{services: new(services), view: &view{config: &ring.Config{Origin: ring.OriginRecovery}, proof: new(ring.Proof)}}
 		m.state = lifecycle.Joined
-		require.True(t, m.getCoverage() == lifecycle.ReadPartial)
+		require.Equal(t, lifecycle.ReadPartial, m.getCoverage())
 		disqualify(m)
-		require.False(t, m.getCoverage() == lifecycle.ReadPartial, name)
+		require.Equal(t, lifecycle.ReadNone, m.getCoverage(), name)
 	}
 }

@@ -76,8 +76,8 @@ func startOverlappingGroups(t *testing.T, upperIndexes ...int) (*testNetwork, []
 }
 
 // moveSlots lets the group of current decide a successor whose first slots belong to peers.
-func (n *testNetwork) moveSlots(current *ring.Config, peers []*testPeer) *ring.Config {
-	return n.SendDecision(current, func(next *ring.Config) {
+func (n *testNetwork) moveSlots(current *ring.Config, peers []*testPeer) {
+	n.SendDecision(current, func(next *ring.Config) {
 		next.Members = slices.Concat(cluster.ToMembers(peers), current.Members[len(peers):])
 	})
 }
