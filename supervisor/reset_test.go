@@ -25,7 +25,13 @@ func (d *deployment) discardRing() {
 		RootKey: rootKey, LoaderKey: keyfile.Generate(), Workspace: loader.MemoryWorkspace{},
 		SaveResets: func(*ring.ResetList) error { return nil }, OnProgress: func(loader.Progress) {},
 	}
-	client, err := daemon.Start(daemon.Options{Network: (*netfile.Resolved)(d.network).Network(), ClientOnly: true, ClientKey: options.LoaderKey})
+	client, err := daemon.Start(
+		daemon.Options{
+			Network:    (*netfile.Resolved)(d.network).Network(),
+			ClientOnly: true,
+			ClientKey:  options.LoaderKey,
+		},
+	)
 	require.NoError(d.t, err)
 	defer client.Close()
 	_, err = daemon.Await(d.newContext(), client, func(n *node.Node, finish func([]loader.Result, error)) env.Cancel {

@@ -73,7 +73,8 @@ func (f *updateFile) read(path string, value wire.Value) bool {
 	return err == nil
 }
 
-// save writes the update and the resets of network, unless another client of the same directory has saved ones that are as new.
+// save writes the update and the resets of network, unless another client of the same directory has saved ones that are
+// as new.
 func (f *updateFile) save(network *ring.Network) (err error) {
 	if f.path == "" {
 		return nil
@@ -83,7 +84,8 @@ func (f *updateFile) save(network *ring.Network) (err error) {
 		err = fileio.Replace(f.path, wire.Encode(addUpdateVersion(network.Update)), fileio.PrivateMode)
 	}
 	if !saved.Resets.Includes(network.Resets) {
-		err = errors.Join(err, fileio.Replace(f.resetsPath, wire.Encode(addUpdateVersion(network.Resets)), fileio.PrivateMode))
+		data := wire.Encode(addUpdateVersion(network.Resets))
+		err = errors.Join(err, fileio.Replace(f.resetsPath, data, fileio.PrivateMode))
 	}
 	return err
 }

@@ -16,8 +16,11 @@ import (
 
 // handleLoad merges the loader's records like a repair, without quotas or conditions.
 func (g *Manager) handleLoad(request *rpc.Request, load *message.Load) {
-	index := slices.IndexFunc(g.memberships, func(m *membership) bool { return m.config.Ref == load.Ref && m.proof != nil })
-	if index < 0 || !g.network.Resets.IsLoader(request.From, load.Ref.Prefix) || !g.memberships[index].storeLoaded(load.Records) {
+	isAddressed := func(m *membership) bool { return m.config.Ref == load.Ref && m.proof != nil }
+	index := slices.IndexFunc(g.memberships, isAddressed)
+	isPermitted := index >= 0 && g.network.Resets.IsLoader(request.From, load.Ref.Prefix)
+	isStored := isPermitted && g.memberships[index].storeLoaded(load.Records)
+	if !isStored {
 		request.Reply(&message.LoadReply{})
 		return
 	}

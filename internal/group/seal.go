@@ -12,9 +12,10 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// A membership that a reset invalidates is sealed: the peer never votes, acknowledges, retires or promises there again, and
-// only tells the loader what it knew. The stored list of resets makes that durable, and the saved membership stays as it was.
-// The peer keeps that and its records until new groups serve the whole range. See spec/reset.pml and spec/reset_overlap.pml.
+// A membership that a reset invalidates is sealed: the peer never votes, acknowledges, retires or promises there again,
+// and only tells the loader what it knew. The stored list of resets makes that durable, and the saved membership stays
+// as it was. The peer keeps that and its records until new groups serve the whole range. See spec/reset.pml and
+// spec/reset_overlap.pml.
 
 // sealedMembership is what remains of a membership after a reset.
 type sealedMembership struct {
@@ -92,8 +93,8 @@ func (g *Manager) handleSeal(request *rpc.Request, seal *message.Seal) {
 	g.store.Sync(func() { request.Reply(reply) })
 }
 
-// sealSlot returns the sealed membership in config, which it creates if the peer has not heard of its slot. It returns nil if the
-// peer has no slot or has dropped it, and with it perhaps the records.
+// sealSlot returns the sealed membership in config, which it creates if the peer has not heard of its slot. It returns
+// nil if the peer has no slot or has dropped it, and with it perhaps the records.
 func (g *Manager) sealSlot(config *ring.Config) *sealedMembership {
 	hash := config.Hash()
 	for _, s := range g.sealed {
@@ -104,7 +105,8 @@ func (g *Manager) sealSlot(config *ring.Config) *sealedMembership {
 	if config.NetworkID != g.network.ID || config.FindSlot(g.key.ID()) < 0 || g.isDropped(config.Ref) {
 		return nil
 	}
-	s := &sealedMembership{savedMembership: &savedMembership{own: &message.Description{Succession: ring.Succession{Config: config}}}}
+	own := &message.Description{Succession: ring.Succession{Config: config}}
+	s := &sealedMembership{savedMembership: &savedMembership{own: own}}
 	g.writeState(buildMembershipStateName(hash), s.savedMembership)
 	g.sealed = append(g.sealed, s)
 	g.reviewSealed()
@@ -129,7 +131,8 @@ func buildCommitStateName(first *ring.Proof) string {
 	return commitStatePrefix + fmt.Sprintf("%x", first.Config().Hash())
 }
 
-// listSealedSuccessors returns the configurations that the peer has helped to take the range of config over, or has held since.
+// listSealedSuccessors returns the configurations that the peer has helped to take the range of config over, or has
+// held since.
 func (g *Manager) listSealedSuccessors(config *ring.Config) (successors []*message.Description) {
 	for _, s := range g.sealed {
 		if s.getConfig().Ref == config.Ref {
@@ -144,7 +147,9 @@ func (g *Manager) listSealedSuccessors(config *ring.Config) (successors []*messa
 		}
 	}
 	// The loader derives a half of a split that lacks its proof from the other one.
-	return slices.DeleteFunc(successors, func(d *message.Description) bool { return d == nil || d.Proof == nil && d.Order == nil })
+	return slices.DeleteFunc(successors, func(d *message.Description) bool {
+		return d == nil || d.Proof == nil && d.Order == nil
+	})
 }
 
 // findSealedDescription returns the description of a sealed membership or of one of its successors, or nil.
@@ -192,7 +197,8 @@ func (g *Manager) checkServed(s *sealedMembership, prefix keyspace.Prefix) {
 			return
 		}
 		retention.CheckServing(g.transport, route.Config(), func() {
-			if s.served = append(s.served, prefix); s.getConfig().Prefix.IsCoveredBy(s.served) {
+			s.served = append(s.served, prefix)
+			if s.getConfig().Prefix.IsCoveredBy(s.served) {
 				g.releaseSealed(s)
 			}
 		})
@@ -204,7 +210,9 @@ func (g *Manager) releaseSealed(s *sealedMembership) {
 	g.store.SetState(buildMembershipStateName(s.getConfig().Hash()), nil)
 	g.sealed = slices.DeleteFunc(g.sealed, func(other *sealedMembership) bool { return other == s })
 	g.committed = slices.DeleteFunc(g.committed, func(first *ring.Proof) bool {
-		isNeeded := slices.ContainsFunc(g.sealed, func(s *sealedMembership) bool { return first.Config().Supersedes(s.getConfig().Ref) })
+		isNeeded := slices.ContainsFunc(g.sealed, func(s *sealedMembership) bool {
+			return first.Config().Supersedes(s.getConfig().Ref)
+		})
 		if !isNeeded {
 			g.store.SetState(buildCommitStateName(first), nil)
 		}

@@ -22,7 +22,10 @@ func TestResetsSurviveTheFileAndLeaveItsUpdateSigned(t *testing.T) {
 	require.NoError(t, file.Sign(rootKey, time.Unix(100, 0)))
 	before, err := file.ParseNetwork()
 	require.NoError(t, err)
-	ranges := []ring.ResetRange{{Prefix: keyspace.Prefix{}.Extend(1, 2), Era: 3}, {Prefix: keyspace.Prefix{}.Extend(1, 1)}}
+	ranges := []ring.ResetRange{
+		{Prefix: keyspace.Prefix{}.Extend(1, 2), Era: 3},
+		{Prefix: keyspace.Prefix{}.Extend(1, 1)},
+	}
 	list, err := before.Resets.Append(before.ID, rootKey, rootKey.ID(), ranges, time.Unix(200, 0))
 	require.NoError(t, err)
 
@@ -37,5 +40,9 @@ func TestResetsSurviveTheFileAndLeaveItsUpdateSigned(t *testing.T) {
 	require.Equal(t, before.Update, after.Update)
 
 	_, err = netfile.Parse([]byte(strings.Replace(string(text), "era = 3", "era = 2", 1)))
-	require.ErrorContains(t, err, "resets: verification failed: the reset list that ends with 200 is not signed by the root key")
+	require.ErrorContains(
+		t,
+		err,
+		"resets: verification failed: the reset list that ends with 200 is not signed by the root key",
+	)
 }

@@ -3,7 +3,6 @@ package netupdate
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -37,10 +36,11 @@ func (s *Service) NoteResetCount(sender ring.Contact, count int) {
 	}
 }
 
-// CheckAtStart asks the supervisor, a bootstrap peer and a few of candidates for a newer list. Members that restart together
-// vote only after the grace period of their catch-up, which leaves time for the answers.
+// CheckAtStart asks the supervisor, a bootstrap peer and a few of candidates for a newer list. Members that restart
+// together vote only after the grace period of their catch-up, which leaves time for the answers.
 func (s *Service) CheckAtStart(candidates []ring.Contact) {
-	for _, contact := range slices.Concat(candidates[:min(len(candidates), checkSize)], []ring.Contact{s.network.Supervisor}) {
+	s.compareRevisions(s.network.Supervisor, func() {})
+	for _, contact := range candidates[:min(len(candidates), checkSize)] {
 		s.compareRevisions(contact, func() {})
 	}
 	s.CheckNextBootstrapPeer()

@@ -28,6 +28,8 @@ const (
 	certificateSize = 3500
 )
 
+var callOptions = rpc.CallOptions{Timeout: callTimeout}
+
 // ErrRefused says that the supervisor has declined a step.
 var ErrRefused = errors.New("the supervisor refuses")
 
@@ -56,11 +58,14 @@ func (d *Driver) CheckCurrent(prefix keyspace.Prefix) error {
 }
 
 // callInformed sends the resets to peer, and then request.
-func callInformed[R message.Message](d *Driver, peer ring.Contact, request message.Message, timeout time.Duration, onReply func(R, error)) {
+func callInformed[R message.Message](
+	d *Driver, peer ring.Contact, request message.Message, timeout time.Duration, onReply func(R, error),
+) {
 	offer := &message.NetworkRevision{
-		Revision: d.network.Revision, Update: d.network.Update, LastReset: d.network.Resets.GetLastNumber(), Resets: d.network.Resets,
+		Revision: d.network.Revision, Update: d.network.Update,
+		LastReset: d.network.Resets.GetLastNumber(), Resets: d.network.Resets,
 	}
-	rpc.Call(d.transport, peer, offer, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.NetworkRevision, err error) {
+	rpc.Call(d.transport, peer, offer, callOptions, func(reply *message.NetworkRevision, err error) {
 		if err != nil {
 			var none R
 			onReply(none, err)
@@ -80,7 +85,8 @@ func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*mes
 	}
 	callInformed(d, d.network.Supervisor, request, timeout, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
-			err = errors.Join(fmt.Errorf("%w: %s", ErrRefused, reply.Refusal), d.CheckCurrent(request.Prefix), d.conflict)
+			refusal := fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
+			err = errors.Join(refusal, d.CheckCurrent(request.Prefix), d.conflict)
 		} else if err != nil {
 			err = fmt.Errorf("call the supervisor at %s: %w", d.network.Supervisor.Address, err)
 		}
@@ -90,8 +96,8 @@ func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*mes
 
 // CheckReady fails while the supervisor could not sample the groups of a reset of prefix. It needs no reset.
 func (d *Driver) CheckReady(prefix keyspace.Prefix, onDone func(error)) {
-	request, options := &message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}, rpc.CallOptions{Timeout: callTimeout}
-	rpc.Call(d.transport, d.network.Supervisor, request, options, func(reply *message.ResetReply, err error) {
+	request := &message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}
+	rpc.Call(d.transport, d.network.Supervisor, request, callOptions, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
 			err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
 		}
@@ -101,7 +107,8 @@ func (d *Driver) CheckReady(prefix keyspace.Prefix, onDone func(error)) {
 
 // Publish has the supervisor store the resets. onDone receives the invalidated configurations of prefix that it knows.
 func (d *Driver) Publish(prefix keyspace.Prefix, onDone func(sealed []*ring.Proof, err error)) {
-	d.callSupervisor(&message.ResetRequest{Step: message.ResetListSealed, Prefix: prefix}, func(reply *message.ResetReply, err error) {
+	request := &message.ResetRequest{Step: message.ResetListSealed, Prefix: prefix}
+	d.callSupervisor(request, func(reply *message.ResetReply, err error) {
 		switch {
 		case err != nil:
 			onDone(nil, err)
@@ -119,7 +126,8 @@ func (d *Driver) Publish(prefix keyspace.Prefix, onDone func(sealed []*ring.Proo
 
 // SampleGroup has the supervisor draft a first configuration of prefix, which has no effect.
 func (d *Driver) SampleGroup(prefix keyspace.Prefix, onDone func(draft *ring.Config, err error)) {
-	d.callSupervisor(&message.ResetRequest{Step: message.ResetSample, Prefix: prefix}, func(reply *message.ResetReply, err error) {
+	request := &message.ResetRequest{Step: message.ResetSample, Prefix: prefix}
+	d.callSupervisor(request, func(reply *message.ResetReply, err error) {
 		if err == nil && (reply.Draft == nil || reply.Draft.Prefix != prefix) {
 			err = rpc.ErrUnexpectedReply
 		}
@@ -131,7 +139,8 @@ func (d *Driver) SampleGroup(prefix keyspace.Prefix, onDone func(draft *ring.Con
 	})
 }
 
-// StartGroup has the supervisor countersign draft and tell its members. No key may be in two drafts that one reset starts.
+// StartGroup has the supervisor countersign draft and tell its members. No key may be in two drafts that one reset
+// starts.
 func (d *Driver) StartGroup(draft *ring.Config, onDone func(*ring.Proof, error)) {
 	request := &message.ResetRequest{Step: message.ResetStart, Prefix: draft.Prefix, Draft: draft}
 	d.callSupervisor(request, func(reply *message.ResetReply, err error) {
@@ -152,7 +161,7 @@ func (d *Driver) Load(config *ring.Config, records []*record.Record, onDone func
 	var stored, failed ring.Slots
 	isDone, request := false, &message.Load{Ref: config.Ref, Records: records}
 	for slot := range config.Members {
-		rpc.Call(d.transport, config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.LoadReply, err error) {
+		rpc.Call(d.transport, config.Contact(slot), request, callOptions, func(reply *message.LoadReply, err error) {
 			if err == nil && reply.IsStored {
 				stored = stored.With(slot)
 			} else {
@@ -171,6 +180,6 @@ func (d *Driver) Load(config *ring.Config, records []*record.Record, onDone func
 func (d *Driver) Open(config *ring.Config) {
 	request := &message.Open{Signature: ring.SignOpen(d.key, config)}
 	for slot := range config.Members {
-		d.transport.Call(config.Contact(slot), request, rpc.CallOptions{Timeout: callTimeout}, func(message.Message, error) {})
+		d.transport.Call(config.Contact(slot), request, callOptions, func(message.Message, error) {})
 	}
 }

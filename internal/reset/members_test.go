@@ -19,11 +19,17 @@ import (
 func TestFullGroupWithMembersBehindNATIsResetLongAfterItsSeal(t *testing.T) {
 	slowtest.Skip(t)
 	c := cluster.Start(t, cluster.Options{
-		PeerCount: 24, GroupSize: ring.MaxGroupSize, RootKey: cluster.RootKey.ID(),
-		AdjustTiming: []func(*ring.Timing){cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = 2 * time.Minute }},
+		PeerCount: 24,
+		GroupSize: ring.MaxGroupSize,
+		RootKey:   cluster.RootKey.ID(),
+		AdjustTiming: []func(*ring.Timing){
+			cluster.DisableResizes,
+			func(timing *ring.Timing) { timing.ListInterval = 2 * time.Minute },
+		},
 	})
 	c.AddHiddenPeers(56, true)
-	old := c.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool { return configs[0].Size() == ring.MaxGroupSize })[0]
+	isFull := func(configs []*ring.Config) bool { return configs[0].Size() == ring.MaxGroupSize }
+	old := c.WaitUntilHealthy(time.Hour, isFull)[0]
 	require.Less(t, old.Reachable().Count(), old.Quorum())
 	l := c.SignReset(nil, wholeRing, 0)
 	l.Publish()
@@ -74,7 +80,9 @@ func TestColludersThatNameAFalseSuccessorOnlyLoseTheirCount(t *testing.T) {
 	forged := *old
 	forged.Epoch, forged.Members = old.Epoch+1, cluster.ToMembers(colluders)
 	precommits := c.SignAsMembers(old, ring.Claim{Kind: ring.ClaimPrecommit, Subject: forged.Hash()})[:len(colluders)]
-	proof := c.Supervisor.Proofs()[0].Extend(ring.Step{Config: &forged, Certificate: cluster.BuildCertificate(precommits)})
+	proof := c.Supervisor.Proofs()[0].Extend(
+		ring.Step{Config: &forged, Certificate: cluster.BuildCertificate(precommits)},
+	)
 	c.WrapTransport = func(_ *cluster.Peer, transport rpc.Transport) rpc.Transport {
 		return lyingTransport{transport, func(request, reply message.Message) message.Message {
 			switch request.(type) {
@@ -104,7 +112,8 @@ func TestReplayedRequestsOfALoaderChangeNothing(t *testing.T) {
 	l := c.SignReset(nil, wholeRing, 0)
 	var packets []virtual.Packet
 	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-		if c.Deliver(virtual.DefaultDelay, packet); packet.From == l.Host.Address() {
+		c.Deliver(virtual.DefaultDelay, packet)
+		if packet.From == l.Host.Address() {
 			packets = append(packets, packet)
 			c.Deliver(time.Minute>>c.Random().IntN(12), packet)
 		}
@@ -123,7 +132,10 @@ func TestReplayedRequestsOfALoaderChangeNothing(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Equal(t, expected, c.FindHealthyGroup(wholeRing))
 	require.Equal(t, challengeCount, c.Supervisor.Status().Counters.Challenges)
-	require.False(t, slices.ContainsFunc(c.Peers, func(peer *cluster.Peer) bool { return len(peer.Groups.ListSealedProofs()) > 0 }))
+	require.False(
+		t,
+		slices.ContainsFunc(c.Peers, func(peer *cluster.Peer) bool { return len(peer.Groups.ListSealedProofs()) > 0 }),
+	)
 	c.RequireAllSaved()
 }
 

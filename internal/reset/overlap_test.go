@@ -45,11 +45,7 @@ func TestResetThatIsAbandonedAtAnyStepIsReplacedWithoutALoss(t *testing.T) {
 
 func TestLoadingGroupThatIsLostBeforeItsCommitDoesNotCount(t *testing.T) {
 	c := startRing(t, 100, 0)
-	abandoned := c.SignReset(nil, wholeRing, 0)
-	abandoned.Publish()
-	abandoned.Seal()
-	abandoned.StartGroup()
-	abandoned.Load()
+	abandoned := loadWithoutCommit(c)
 	for _, peer := range c.ListMembers(abandoned.First.Config()) {
 		if abandoned.Sources.Groups[0].Config.FindSlot(peer.Key.ID()) < 0 {
 			cluster.CrashPeers([]*cluster.Peer{peer})
@@ -67,7 +63,10 @@ func TestCommittedGroupCountsAfterAllItsFirstMembersHaveLeft(t *testing.T) {
 	abandoned := loadWithoutCommit(c)
 	abandoned.Commit()
 	first, old := abandoned.First.Config(), abandoned.Sources.Groups[0].Config
-	c.SendDecision(first, func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(first, old)[:groupSize]) })
+	c.SendDecision(
+		first,
+		func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(first, old)[:groupSize]) },
+	)
 	c.WaitUntil(time.Minute, func() bool { return c.Supervisor.Proofs()[0].Config().Epoch > first.Epoch })
 	c.SendDecision(c.WaitUntilHealthy(time.Minute)[0])
 	c.RunFor(10 * time.Minute)

@@ -35,7 +35,11 @@ func startRing(t *testing.T, peerCount int, depth uint8, adjustTiming ...func(*r
 		adjustTiming = append(adjustTiming, cluster.DisableResizes, cluster.DisableRotation)
 	}
 	return cluster.Start(t, cluster.Options{
-		PeerCount: peerCount, GroupSize: groupSize, Depth: depth, RootKey: cluster.RootKey.ID(), AdjustTiming: adjustTiming,
+		PeerCount:    peerCount,
+		GroupSize:    groupSize,
+		Depth:        depth,
+		RootKey:      cluster.RootKey.ID(),
+		AdjustTiming: adjustTiming,
 	})
 }
 
@@ -83,11 +87,7 @@ func TestSealedMembersReleaseTheirRecordsOnlyOnceTheRangeServes(t *testing.T) {
 	slowtest.Skip(t)
 	c := startRing(t, 40, 0)
 	old := c.ListMembers(c.FindHealthyGroup(wholeRing))
-	l := c.SignReset(nil, wholeRing, 0)
-	l.Publish()
-	l.Seal()
-	l.StartGroup()
-	l.Load()
+	l := loadWithoutCommit(c)
 	old = slices.DeleteFunc(old, func(peer *cluster.Peer) bool { return l.First.Config().FindSlot(peer.Key.ID()) >= 0 })
 	require.NotEmpty(t, old)
 	c.RunFor(time.Hour)
@@ -161,11 +161,7 @@ func TestSupervisorRefusesAnEraBelowOneInTheRing(t *testing.T) {
 func TestLoadingGroupHandsItsRecordsOn(t *testing.T) {
 	slowtest.Skip(t)
 	c := startRing(t, 40, 0, cluster.ShortenLists, cluster.DisableResizes)
-	l := c.SignReset(nil, wholeRing, 0)
-	l.Publish()
-	l.Seal()
-	l.StartGroup()
-	l.Load()
+	l := loadWithoutCommit(c)
 	require.GreaterOrEqual(t, l.Commit(), quorum)
 	// Neither a sealed member nor a first one is left to supply the records.
 	for _, config := range []*ring.Config{l.Sources.Groups[0].Config, l.First.Config()} {
@@ -181,11 +177,7 @@ func TestLoadingGroupHandsItsRecordsOn(t *testing.T) {
 
 func TestLoadingGroupIsRecoveredAsALoadingOne(t *testing.T) {
 	c := startRing(t, 40, 0)
-	l := c.SignReset(nil, wholeRing, 0)
-	l.Publish()
-	l.Seal()
-	l.StartGroup()
-	l.Load()
+	l := loadWithoutCommit(c)
 	l.Commit()
 	c.RunFor(time.Minute)
 	cluster.CrashPeers(c.ListMembers(c.FindHealthyGroup(wholeRing))[:4])
@@ -208,7 +200,12 @@ func TestOnlyTheLoaderKeyLoadsOpensAndStartsAGroup(t *testing.T) {
 	network.Resets = l.Resets
 	host := c.AddHost("stranger", c.MakeAddress(30000))
 	stranger := *l
-	stranger.Driver = reset.NewDriver(host, c.StartNode(host, node.Options{Key: key, Network: &network}).Transport, &network, key)
+	stranger.Driver = reset.NewDriver(
+		host,
+		c.StartNode(host, node.Options{Key: key, Network: &network}).Transport,
+		&network,
+		key,
+	)
 	require.Zero(t, stranger.Seal())
 	require.False(t, stranger.TryLoad(l.Records[:1]))
 	require.ErrorIs(t, stranger.TryStart(l.First.Config()), reset.ErrRefused)
@@ -232,7 +229,8 @@ func TestLoadRefusesRecordsThatTheRangeCannotHold(t *testing.T) {
 	forged := sign(findName(lowerHalf), 1)
 	forged.Sequence++
 	for name, r := range map[string]*record.Record{
-		"another range": sign(findName(upperHalf), 1), "later era": sign(findName(lowerHalf), 1<<record.EraShift), "forged": forged,
+		"another range": sign(findName(upperHalf), 1),
+		"later era":     sign(findName(lowerHalf), 1<<record.EraShift), "forged": forged,
 	} {
 		require.False(t, l.TryLoad([]*record.Record{r}), name)
 	}

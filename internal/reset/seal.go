@@ -9,7 +9,8 @@ import (
 	"pollen.example/pollen/internal/rpc"
 )
 
-// Source is a configuration that may have served a range or may still do so, and its members that never act there again.
+// Source is a configuration that may have served a range or may still do so, and its members that never act there
+// again.
 type Source struct {
 	Config *ring.Config
 	Sealed ring.Slots
@@ -21,8 +22,8 @@ type Sources struct {
 	Groups []Source
 	// IsComplete is false if no configuration is known for a part of the range.
 	IsComplete bool
-	// RequiredPrefix is the range, or a wider one if a split or merge has bound it to a neighbour. Unless the reset covers it, a
-	// further one must: the neighbour's members may be sealed in a common configuration, or wait for one.
+	// RequiredPrefix is the range, or a wider one if a split or merge has bound it to a neighbour. Unless the reset
+	// covers it, a further one must: the neighbour's members may be sealed in a common configuration, or wait for one.
 	RequiredPrefix keyspace.Prefix
 	// Proofs are those of Groups, as far as they have one, for the Seal of such a reset.
 	Proofs []*ring.Proof
@@ -45,8 +46,9 @@ type search struct {
 	onDone     func(Sources)
 }
 
-// Seal finds and seals the sources of prefix. It begins with starts, which may be outdated, and follows every successor that
-// a sealed member names. It also seals the predecessors of a configuration that may not have completed its handoff.
+// Seal finds and seals the sources of prefix. It begins with starts, which may be outdated, and follows every successor
+// that a sealed member names. It also seals the predecessors of a configuration that may not have completed its
+// handoff.
 func (d *Driver) Seal(prefix keyspace.Prefix, starts []*ring.Proof, onDone func(Sources)) {
 	s := &search{Driver: d, prefix: prefix, onDone: onDone}
 	for _, start := range starts {
@@ -68,7 +70,8 @@ func (s *search) addStarts() {
 	}
 }
 
-// addCandidate merges a verified description into the candidates, unless it is of another range or of the loader's own groups.
+// addCandidate merges a verified description into the candidates, unless it is of another range or of the loader's own
+// groups.
 func (s *search) addCandidate(description *message.Description) {
 	config := description.Config
 	if !config.Prefix.Overlaps(s.prefix) || s.network.Resets.Check(config.Ref) == nil {
@@ -132,8 +135,10 @@ func (s *search) pollNext() {
 		return
 	}
 	next.isPolled = true
-	forEachMember(next.Config, func(slot int, finish func(bool)) { s.sealMember(next, slot, finish) }, func(sealed ring.Slots) {
-		if next.sealed = sealed; !next.isActive {
+	sealMember := func(slot int, finish func(bool)) { s.sealMember(next, slot, finish) }
+	forEachMember(next.Config, sealMember, func(sealed ring.Slots) {
+		next.sealed = sealed
+		if !next.isActive {
 			for _, predecessor := range next.Predecessors {
 				s.addCandidate(&message.Description{Succession: ring.Succession{Config: predecessor}})
 			}
@@ -151,7 +156,8 @@ func forEachMember(config *ring.Config, start func(slot int, finish func(bool)),
 			if hasSucceeded {
 				succeeded = succeeded.With(slot)
 			}
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				onDone(succeeded)
 			}
 		})
@@ -160,8 +166,8 @@ func forEachMember(config *ring.Config, start func(slot int, finish func(bool)),
 
 // sealMember finishes with true if the member is sealed in c, and has proven each successor that it names.
 func (s *search) sealMember(c *candidate, slot int, finish func(isSealed bool)) {
-	member := c.Config.Contact(slot)
-	callInformed(s.Driver, member, &message.Seal{Config: c.Config}, callTimeout, func(reply *message.SealReply, err error) {
+	member, request := c.Config.Contact(slot), &message.Seal{Config: c.Config}
+	callInformed(s.Driver, member, request, callTimeout, func(reply *message.SealReply, err error) {
 		if err != nil {
 			finish(false)
 			return
@@ -203,7 +209,8 @@ func (s *search) describeAll(member ring.Contact, tags []message.Tag, onDone fun
 		}
 		s.addCandidate(description)
 		if description.Config.Origin == ring.OriginSplit {
-			s.addCandidate(&message.Description{Succession: ring.Succession{Config: description.Config.OtherHalf(), Predecessors: description.Predecessors}})
+			other := ring.Succession{Config: description.Config.OtherHalf(), Predecessors: description.Predecessors}
+			s.addCandidate(&message.Description{Succession: other})
 		}
 		s.describeAll(member, tags[index+1:], onDone)
 	})
@@ -211,8 +218,8 @@ func (s *search) describeAll(member ring.Contact, tags []message.Tag, onDone fun
 
 // describe passes to onDone the unverified description of the configuration tag, or nil.
 func (s *search) describe(member ring.Contact, tag message.Tag, onDone func(*message.Description)) {
-	options := rpc.CallOptions{Timeout: callTimeout, ReplySize: certificateSize}
-	rpc.Call(s.transport, member, &message.Describe{Tag: tag}, options, func(description *message.Description, err error) {
+	request, options := &message.Describe{Tag: tag}, rpc.CallOptions{Timeout: callTimeout, ReplySize: certificateSize}
+	rpc.Call(s.transport, member, request, options, func(description *message.Description, err error) {
 		if err != nil || message.NewTag(description.Config.Hash()) != tag {
 			description = nil
 		}
@@ -244,19 +251,22 @@ func (s *search) buildSources() Sources {
 	return sources
 }
 
-// Commit has the members of sources store the configurations in first as their successors. onDone receives sources with the
-// members that have done so. With a quorum of those, the loader of any later reset hears of first, so they may open.
+// Commit has the members of sources store the configurations in first as their successors. onDone receives sources with
+// the members that have done so. With a quorum of those, the loader of any later reset hears of first, so they may
+// open.
 func (d *Driver) Commit(sources Sources, first []*ring.Proof, onDone func(Sources)) {
 	groups, pendingCount := slices.Clone(sources.Groups), len(sources.Groups)+1
 	finishOne := func() {
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			sources.Groups = groups
 			onDone(sources)
 		}
 	}
 	for index, source := range groups {
 		config := source.Config
-		successors := slices.DeleteFunc(slices.Clone(first), func(p *ring.Proof) bool { return !p.Config().Prefix.Overlaps(config.Prefix) })
+		isElsewhere := func(p *ring.Proof) bool { return !p.Config().Prefix.Overlaps(config.Prefix) }
+		successors := slices.DeleteFunc(slices.Clone(first), isElsewhere)
 		commit := func(slot int, finish func(bool)) { d.commitMember(config, slot, successors, finish) }
 		forEachMember(config, commit, func(committed ring.Slots) {
 			groups[index].Sealed = committed

@@ -22,7 +22,12 @@ import (
 
 // countUnsealed returns how many of peers still hold a membership in config.
 func countUnsealed(config *ring.Config, peers []*cluster.Peer) int {
-	return len(slices.DeleteFunc(slices.Clone(peers), func(peer *cluster.Peer) bool { return peer.Groups.FindConfig(config.Ref) == nil }))
+	return len(
+		slices.DeleteFunc(
+			slices.Clone(peers),
+			func(peer *cluster.Peer) bool { return peer.Groups.FindConfig(config.Ref) == nil },
+		),
+	)
 }
 
 // isolateWithClient separates peers and the cluster's client from all other hosts.
@@ -106,7 +111,11 @@ func TestQuorumThatRestartsAfterAResetAnswersNoRead(t *testing.T) {
 			// The informant is far away, and the members are near each other.
 			isOld := cluster.CollectAddresses(members)
 			c.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-				c.Deliver(map[bool]time.Duration{true: time.Millisecond, false: 400 * time.Millisecond}[isOld[packet.From] && isOld[packet.To]], packet)
+				delay := 400 * time.Millisecond
+				if isOld[packet.From] && isOld[packet.To] {
+					delay = time.Millisecond
+				}
+				c.Deliver(delay, packet)
 			})
 			restartWithFirstFile(c, members)
 			require.False(t, c.RunUntil(time.Minute, func() bool {
@@ -174,7 +183,10 @@ func TestWatchFollowsAReset(t *testing.T) {
 	c.RunFor(time.Second)
 	c.Reset(nil, wholeRing, 0)
 	require.NoError(t, c.Put(name))
-	c.WaitUntil(time.Minute, func() bool { return latest.Record != nil && string(latest.Record.Value) == c.Saved[name] })
+	c.WaitUntil(
+		time.Minute,
+		func() bool { return latest.Record != nil && string(latest.Record.Value) == c.Saved[name] },
+	)
 }
 
 func TestCachedRouteFromBeforeAResetIsDropped(t *testing.T) {
@@ -195,14 +207,27 @@ func (falseCounter) NoteResetCount(ring.Contact, int) {}
 
 func TestFalseResetCountBlocksNothingAndCostsOneRequestPerHeartbeat(t *testing.T) {
 	c := startRing(t, groupSize, 0)
-	liar, requestCount := c.StartNode(c.AddHost("liar", c.MakeAddress(30000)), node.Options{Key: identity.NewKey(identity.Seed{9})}), 0
+	liar, requestCount := c.StartNode(
+		c.AddHost("liar", c.MakeAddress(30000)),
+		node.Options{Key: identity.NewKey(identity.Seed{9})},
+	), 0
 	liar.Transport.SetResetCounter(falseCounter{})
 	liar.Transport.SetHandler(func(request *rpc.Request) {
 		requestCount++
-		request.Reply(&message.NetworkRevision{LastReset: 5, Resets: &ring.ResetList{Resets: []ring.Reset{{Number: 5, Ranges: []ring.ResetRange{{}}}}}})
+		request.Reply(
+			&message.NetworkRevision{
+				LastReset: 5,
+				Resets:    &ring.ResetList{Resets: []ring.Reset{{Number: 5, Ranges: []ring.ResetRange{{}}}}},
+			},
+		)
 	})
 	for range 100 {
-		liar.Transport.Call(c.Peers[0].Status().Contact, &message.VoteProbe{}, rpc.CallOptions{Timeout: time.Second}, func(message.Message, error) {})
+		liar.Transport.Call(
+			c.Peers[0].Status().Contact,
+			&message.VoteProbe{},
+			rpc.CallOptions{Timeout: time.Second},
+			func(message.Message, error) {},
+		)
 		c.RunFor(100 * time.Millisecond)
 	}
 	require.Equal(t, 1, requestCount)

@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
@@ -30,14 +31,20 @@ func listSourceRefs(l *cluster.Loader) (refs []ring.Ref) {
 	return refs
 }
 
-// sealWidening signs resets until one covers all that it must, and returns its loader with the lowest count of sealed members.
-func sealWidening(c *cluster.Cluster, previous *ring.ResetList, prefix keyspace.Prefix) (l *cluster.Loader, sealedCount int) {
+// sealWidening signs resets until one covers all that it must, and returns its loader with the lowest count of sealed
+// members.
+func sealWidening(
+	c *cluster.Cluster,
+	previous *ring.ResetList,
+	prefix keyspace.Prefix,
+) (l *cluster.Loader, sealedCount int) {
 	var starts []*ring.Proof
 	for {
 		l = c.SignReset(previous, prefix, 0)
 		l.Starts = append(l.Starts, starts...)
 		l.Publish()
-		if sealedCount = l.Seal(); l.Sources.RequiredPrefix == prefix {
+		sealedCount = l.Seal()
+		if l.Sources.RequiredPrefix == prefix {
 			return l, sealedCount
 		}
 		previous, prefix, starts = l.Resets, l.Sources.RequiredPrefix, l.Sources.Proofs
@@ -51,7 +58,10 @@ func TestResetSealsASuccessorThatOnlyFrozenMembersKnow(t *testing.T) {
 	l := c.SignReset(nil, wholeRing, 0)
 	l.Host.Pause()
 	c.WithholdReady(func(*cluster.Peer) bool { return true })
-	successor := c.SendDecision(old, func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize]) })
+	successor := c.SendDecision(
+		old,
+		func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize]) },
+	)
 	c.WaitUntil(time.Minute, func() bool {
 		return c.HasMembership(func(s group.Status) bool { return s.Config.Ref == successor.Ref && s.Ready })
 	})
@@ -72,7 +82,8 @@ func TestResetFromAnOutdatedRouteFollowsTheSuccessors(t *testing.T) {
 	old, outdated := c.FindHealthyGroup(wholeRing), c.Supervisor.Proofs()
 	c.SupervisorHost.Kill()
 	c.SendDecision(old, func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize]) })
-	current := c.WaitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > old.Epoch })[0]
+	hasMoved := func(configs []*ring.Config) bool { return configs[0].Epoch > old.Epoch }
+	current := c.WaitUntilHealthy(time.Minute, hasMoved)[0]
 	c.WriteAll()
 	cluster.CrashPeers(c.ListMembers(old)[1:])
 
@@ -90,7 +101,10 @@ func TestSuccessorThatIsNotActiveNeedsItsPredecessor(t *testing.T) {
 	c := startRing(t, 30, 0)
 	old := c.FindHealthyGroup(wholeRing)
 	c.IsWithheld = func(_ *cluster.Peer, m message.Message) bool { return cluster.CarriesCheckpointVote(m) }
-	successor := c.SendDecision(old, func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize]) })
+	successor := c.SendDecision(
+		old,
+		func(next *ring.Config) { next.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize]) },
+	)
 	c.RunFor(time.Second)
 	l := c.SignReset(nil, wholeRing, 0)
 	l.Starts = []*ring.Proof{ring.Countersign(c.SupervisorKey, successor)}
@@ -109,7 +123,10 @@ func TestResetSealsARecoveryThatOnlyOneMemberHasPromised(t *testing.T) {
 	plan.Config.Members = cluster.ToMembers(c.ListSparePeers(old)[:groupSize])
 	promiser := c.ListMembers(old)[0]
 	c.IsWithheld = func(peer *cluster.Peer, _ message.Message) bool { return peer == promiser }
-	c.Client.Transport.Send(promiser.Status().Contact, &message.Description{Succession: plan, Order: ring.SignOrder(c.SupervisorKey, plan.Config, 0)})
+	c.Client.Transport.Send(
+		promiser.Status().Contact,
+		&message.Description{Succession: plan, Order: ring.SignOrder(c.SupervisorKey, plan.Config, 0)},
+	)
 	c.WaitUntil(time.Second, func() bool { return c.HasMembership(isPromised) })
 
 	l := c.SignReset(nil, wholeRing, 0)
@@ -117,15 +134,38 @@ func TestResetSealsARecoveryThatOnlyOneMemberHasPromised(t *testing.T) {
 	require.ElementsMatch(t, []ring.Ref{old.Ref, plan.Config.Ref}, listSourceRefs(l))
 }
 
+func TestResetOfAnArbiterSealsTheRecoveryThatItHasOrdered(t *testing.T) {
+	c := startRing(t, 60, 1)
+	c.RunFor(time.Minute)
+	crashed := c.ListMembers(c.FindHealthyGroup(lowerHalf))[:4]
+	cluster.CrashPeers(crashed)
+	require.True(t, c.RunUntil(5*time.Minute, func() bool { return c.HasMembership(isPromised) }))
+	c.IsWithheld = func(_ *cluster.Peer, m message.Message) bool {
+		return cluster.FindStatement(m, ring.ClaimPromise) != nil
+	}
+	c.RunFor(10 * time.Millisecond)
+
+	l := c.SignReset(nil, wholeRing, 0)
+	require.Equal(t, groupSize-len(crashed), l.Seal())
+	isRecovery := func(source reset.Source) bool { return source.Config.Origin == ring.OriginRecovery }
+	require.True(t, slices.ContainsFunc(l.Sources.Groups, isRecovery))
+}
+
 // The members have heard of the split through the countersignature of the lower half, which proves no upper half.
 func TestResetSealsBothHalvesOfASplitOfWhichOneHasAProof(t *testing.T) {
 	c := startRing(t, 30, 0)
 	old := c.FindHealthyGroup(wholeRing)
 	lower := *old
-	lower.Origin, lower.Prefix, lower.Epoch, lower.Predecessors = ring.OriginSplit, lowerHalf, old.Epoch+1, []ring.Hash{old.Hash()}
+	lower.Origin, lower.Prefix, lower.Epoch, lower.Predecessors = ring.OriginSplit, lowerHalf, old.Epoch+1, []ring.Hash{
+		old.Hash(),
+	}
 	c.IsWithheld = func(_ *cluster.Peer, m message.Message) bool { return cluster.CarriesCheckpointVote(m) }
 	c.SendToRange(lowerHalf.FirstKey(), &message.Description{
-		Succession: ring.Succession{Config: &lower, Predecessors: []*ring.Config{old}}, Proof: ring.Countersign(c.SupervisorKey, &lower),
+		Succession: ring.Succession{
+			Config:       &lower,
+			Predecessors: []*ring.Config{old},
+		},
+		Proof: ring.Countersign(c.SupervisorKey, &lower),
 	})
 	c.WaitUntil(time.Second, func() bool { return c.HasMembership(isFrozen) })
 
@@ -177,12 +217,17 @@ func (w *writer) putNext(name string) {
 	}
 	w.lastNumber++
 	number, options := w.lastNumber, lookup.WriteOptions{Timeout: 5 * time.Second}
-	w.Client.Client.Put(cluster.OwnerKey, record.Record{Name: name, Value: []byte(strconv.Itoa(number))}, options, func(_ *record.Record, err error) {
-		if err == nil {
-			w.savedNumbers[name] = number
-		}
-		w.SupervisorHost.After(300*time.Millisecond, func() { w.putNext(name) })
-	})
+	w.Client.Client.Put(
+		cluster.OwnerKey,
+		record.Record{Name: name, Value: []byte(strconv.Itoa(number))},
+		options,
+		func(_ *record.Record, err error) {
+			if err == nil {
+				w.savedNumbers[name] = number
+			}
+			w.SupervisorHost.After(300*time.Millisecond, func() { w.putNext(name) })
+		},
+	)
 }
 
 // requireNoLoss stops the puts, and requires of each name a number at least as high as the acknowledged one.
@@ -243,13 +288,17 @@ func TestResetDuringAnyTransitionLosesNoWrite(t *testing.T) {
 				c.RunFor(time.Duration(random.Int64N(int64(seed+1) * int64(8*time.Millisecond))))
 
 				prefixes := []keyspace.Prefix{upperHalf}
-				if name == "split" {
+				expectedCount := quorum
+				switch name {
+				case "split":
 					prefixes = append(prefixes, upperHalf.Extend(0, 1))
-				} else if name == "merge" {
+				case "merge":
 					prefixes = append(prefixes, lowerHalf)
+				case "recovery":
+					expectedCount = groupSize - 4
 				}
 				l, sealedCount := sealWidening(c, nil, prefixes[random.IntN(len(prefixes))])
-				require.GreaterOrEqual(t, sealedCount, map[bool]int{false: quorum, true: quorum - 1}[name == "recovery"])
+				require.GreaterOrEqual(t, sealedCount, expectedCount)
 				l.Finish()
 				w.requireNoLoss()
 				c.WriteAll()

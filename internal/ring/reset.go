@@ -226,7 +226,8 @@ func (l *ResetList) Append(
 	number := max(l.GetLastNumber()+1, uint32(min(max(0, now.Unix()), maxClockResetNumber)))
 	next := &ResetList{Resets: append(slices.Clip(l.GetResets()), Reset{number, loaderKey, slices.Clone(ranges)})}
 	if size := len(wire.Encode(next)); size > MaxResetListSize {
-		return nil, fmt.Errorf("the list of %d resets would take %d bytes, limit is %d", len(next.Resets), size, MaxResetListSize)
+		return nil, fmt.Errorf("the list of %d resets would take %d bytes, limit is %d",
+			len(next.Resets), size, MaxResetListSize)
 	}
 	next.Signature = signHash(rootKey, resetListDomain, next.computeHash(networkID))
 	return next, nil
@@ -244,7 +245,8 @@ func (l *ResetList) validateRanges(ranges []ResetRange) error {
 		case earlier.overlaps(r.Prefix):
 			return fmt.Errorf("prefix %s overlaps another range of the reset", r.Prefix)
 		case r.Era < l.GetEra(r.Prefix):
-			return fmt.Errorf("era of %s is %d, but an earlier reset has begun era %d", r.Prefix, r.Era, l.GetEra(r.Prefix))
+			return fmt.Errorf("era of %s is %d, but an earlier reset has begun era %d",
+				r.Prefix, r.Era, l.GetEra(r.Prefix))
 		}
 	}
 	return nil
@@ -254,7 +256,8 @@ func (l *ResetList) validateRanges(ranges []ResetRange) error {
 func (l *ResetList) Verify(network *Network) error {
 	signed := buildSignedMessage(resetListDomain, l.computeHash(network.ID))
 	if network.RootKey == (identity.ID{}) || !network.RootKey.Verify(signed, l.Signature) {
-		return fmt.Errorf("%w: the reset list that ends with %d is not signed by the root key", ErrUnproven, l.GetLastNumber())
+		return fmt.Errorf("%w: the reset list that ends with %d is not signed by the root key",
+			ErrUnproven, l.GetLastNumber())
 	}
 	return nil
 }
@@ -269,7 +272,8 @@ func (n *Network) ApplyResets(list *ResetList) (isChanged bool, err error) {
 		return false, err
 	}
 	if missing := list.listMissing(n.Resets); len(missing) > 0 {
-		return false, fmt.Errorf("%w: the one that ends with reset %d lacks reset %d", ErrResetConflict, list.GetLastNumber(), missing[0].Number)
+		return false, fmt.Errorf("%w: the one that ends with reset %d lacks reset %d",
+			ErrResetConflict, list.GetLastNumber(), missing[0].Number)
 	}
 	n.Resets = list
 	return true, nil

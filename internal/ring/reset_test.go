@@ -34,7 +34,12 @@ func mustParsePrefix(t *testing.T, text string) keyspace.Prefix {
 	return prefix
 }
 
-func (s *resetSigner) tryAppend(list *ResetList, unixSeconds int64, era uint16, prefixes ...string) (*ResetList, error) {
+func (s *resetSigner) tryAppend(
+	list *ResetList,
+	unixSeconds int64,
+	era uint16,
+	prefixes ...string,
+) (*ResetList, error) {
 	var ranges []ResetRange
 	for _, text := range prefixes {
 		ranges = append(ranges, ResetRange{mustParsePrefix(s.t, text), era})
@@ -72,7 +77,10 @@ func TestProofOfAnUnknownResetPromptsASearch(t *testing.T) {
 	supervisorKey, searchCount := identity.GenerateKey(s.random), 0
 	s.network.Supervisor.ID, s.network.OnOutdated = supervisorKey.ID(), func() { searchCount++ }
 	countersign := func(generation uint64) *Proof {
-		return Countersign(supervisorKey, &Config{Ref: Ref{Generation: generation}, NetworkID: s.network.ID, Members: make([]Member, 1)})
+		return Countersign(
+			supervisorKey,
+			&Config{Ref: Ref{Generation: generation}, NetworkID: s.network.ID, Members: make([]Member, 1)},
+		)
 	}
 	old, first := countersign(5), countersign(100<<32)
 	require.ErrorIs(t, first.Verify(&s.network), ErrUnknownReset)
@@ -88,7 +96,22 @@ func TestProofOfAnUnknownResetPromptsASearch(t *testing.T) {
 func TestNoClockMakesOneHistoryOfResetsDisplaceAnother(t *testing.T) {
 	s := newResetSigner(t)
 	common := s.append(nil, 100, 0, "1*")
-	held, fastClock, sameSecond := s.append(common, 200, 0, "00*"), s.append(common, 9000, 0, "01*"), s.append(common, 200, 0, "01*")
+	held, fastClock, sameSecond := s.append(
+		common,
+		200,
+		0,
+		"00*",
+	), s.append(
+		common,
+		9000,
+		0,
+		"01*",
+	), s.append(
+		common,
+		200,
+		0,
+		"01*",
+	)
 	s.network.Resets = held
 	for _, rival := range []*ResetList{fastClock, sameSecond} {
 		isChanged, err := s.network.ApplyResets(rival)
@@ -142,7 +165,10 @@ func TestAppendRefusesAListThatWouldExceedItsLimit(t *testing.T) {
 	s := newResetSigner(t)
 	list := &ResetList{Resets: make([]Reset, 950)}
 	for index := range list.Resets {
-		list.Resets[index] = Reset{Number: 1<<30 + uint32(index), Ranges: []ResetRange{{Prefix: keyspace.Prefix{}.Extend(200, 12)}}}
+		list.Resets[index] = Reset{
+			Number: 1<<30 + uint32(index),
+			Ranges: []ResetRange{{Prefix: keyspace.Prefix{}.Extend(200, 12)}},
+		}
 	}
 	for {
 		next, err := s.tryAppend(list, 0, 0, "010101010101*")
@@ -163,7 +189,10 @@ func TestOpenSignatureNamesItsRangeAndReset(t *testing.T) {
 	loaderKey := identity.GenerateKey(s.random)
 	list, err := (*ResetList)(nil).Append(s.network.ID, s.rootKey, loaderKey.ID(), []ResetRange{{}}, time.Unix(100, 0))
 	require.NoError(t, err)
-	config := &Config{Ref: Ref{Prefix: mustParsePrefix(t, "0*"), Generation: 100 << 32, Epoch: 1}, NetworkID: s.network.ID}
+	config := &Config{
+		Ref:       Ref{Prefix: mustParsePrefix(t, "0*"), Generation: 100 << 32, Epoch: 1},
+		NetworkID: s.network.ID,
+	}
 	signature := SignOpen(loaderKey, config)
 
 	recovered := *config

@@ -99,7 +99,8 @@ func (l *Loader) Publish() {
 	require.NoError(l.T, l.TryPublish())
 }
 
-// Seal sets Sources, and takes Records from the stores of their sealed members. It returns their lowest number in a group.
+// Seal sets Sources, and takes Records from the stores of their sealed members. It returns their lowest number in a
+// group.
 func (l *Loader) Seal() (sealedCount int) {
 	l.runStep(func(finish func()) {
 		l.Driver.Seal(l.Prefix, l.Starts, func(sources reset.Sources) {
@@ -120,7 +121,8 @@ func (l *Loader) Seal() (sealedCount int) {
 // ExportRecords adds the records of peer to Records.
 func (l *Loader) ExportRecords(peer *Peer) {
 	for entry := range peer.Groups.Store().Entries(l.Prefix) {
-		if !slices.ContainsFunc(l.Records, func(r *record.Record) bool { return r.Key() == entry.Key && r.Version() == entry.Version }) {
+		isEntry := func(r *record.Record) bool { return r.Key() == entry.Key && r.Version() == entry.Version }
+		if !slices.ContainsFunc(l.Records, isEntry) {
 			r, err := peer.Groups.Store().Get(entry.Key)
 			require.NoError(l.T, err)
 			l.Records = append(l.Records, r)
@@ -167,8 +169,9 @@ func (l *Loader) TryStart(draft *ring.Config) (err error) {
 func (l *Loader) StartGroup() {
 	l.T.Helper()
 	draft, err := l.TrySample()
-	for deadline := l.Now() + 2*l.Parameters.Timing.Lease; err != nil && l.Now() < deadline; draft, err = l.TrySample() {
+	for deadline := l.Now() + 2*l.Parameters.Timing.Lease; err != nil && l.Now() < deadline; {
 		l.RunFor(l.Parameters.Timing.Heartbeat / 2)
+		draft, err = l.TrySample()
 	}
 	require.NoError(l.T, err)
 	require.NoError(l.T, l.TryStart(draft))
