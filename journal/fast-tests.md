@@ -35,6 +35,13 @@ So no trick makes 1,500 core-seconds fit into a minute, and linking the test bin
 | Let the fixture skip a test after a number of events | Maintains itself, but each of about 300 slow tests would first spend that budget. Not built |
 | `slowtest.Skip(t)` in each slow test | Chosen. A script placed the marks from measured times, with a higher threshold in `group` and the lookup path |
 
+With a warm build cache, the short tests take 42 s (161 core-seconds); with an empty one, `make test-short` takes 134 s. Each package that has tests runs some of them.
+
+| Statement coverage by the package's own tests | `group` | `watch` | `aggregation` | `routing` | `lookup/collection` |
+|---|--:|--:|--:|--:|--:|
+| All tests at fa62737, by the review | 22% | 24% | 6% | 0% | 0% |
+| Short tests now | 86% | 87% | 92% | 84% | 92% |
+
 The slow tests of `coordinator` ran one after another, and now run in parallel: 119 s became 60 s, although other changes removed some of its tests in between.
 
 ## One fixture, in two packages
@@ -52,8 +59,21 @@ It imports `lookup`, whose tests therefore became external, with an `export_test
 | `TestHandoffOfManyPartialUpdatesSendsLittleTwice` | The product. 2 of 8 other seeds send 79 to 80 MB, against 59 to 74 MB. Members then receive 41,000 to 45,000 records instead of 32,000, where about 25,600 are missing, and 22 to 27 MB of index instead of 17. The traffic of proposals is the same | Open, with a bounded test. Doubling the timeout of the fetch saved about 5%, and left the worst seed at 80 MB |
 | `TestTrafficAdaptsToTheAvailableUplink` | The product, and limits that were fitted to three seeds: each of 8 other triples fails in 1 to 4 of the 12 cases. Most misses are within 12% of the limit. With a constant delay and 10% loss, a copy gets 4 to 35% of the upload limit. By the code, a lost ping makes the decreases for that delay final, and the next loss ends the search for a higher rate | Open, with a bounded test. The limits are unchanged |
 
+## Other seeds
+
+The 648 short tests of the packages with seeded fixtures ran with `POLLEN_TEST_SEED` 1 to 3. The slow tests of the lookup path and of `netupdate` also ran with 1, and passed.
+
+| Test | Failing seeds | Failure |
+|---|---|---|
+| `TestWriteReplacesBusyForwardersWithinItsFirstRound` | 1, 2, 3 | The write is saved, but a busy forwarder is asked twice. Open |
+| `TestNewNetworkStartsFromTheSupervisorAlone` | 2, 3 | No tentative address at the time of the check. Open |
+| `TestHandoffEndsAlthoughAllCollectorsAreSilent` | 2 | 23.2 s, against a limit of 20.4 s. Open |
+| `TestFreshnessAssumesThatAtMostTheFaultLimitRunsFromDiskImages` | 1, 2, 3 | A wrong bound, see below |
+
 ## Bounds of expected failures
 
 `ExpectMiss` takes a value, its target and a bound, which is about 1.1 to 2 times the measured excess. A bug without a magnitude keeps `ExpectFailure`, whose last argument asserts what
-still holds: the outage ends when its cause does, or only the one write is lost. Two first bounds were wrong guesses. A range of 64 peers is not split at four times the size either, and
+still holds: the outage ends when its cause does, or only the one write is lost. Three first bounds were wrong guesses. A range of 64 peers is not split at four times the size either, and
 firewalls that hide an outage from the supervisor also stop the clients that were connected before.
+And when more members than the fault limit run from disk images, a write that they have lost need not return with its two remaining holders of seven, even after an hour.
+That bound held on the default seed only. The test now requires that later writes are read.

@@ -62,9 +62,12 @@ func TestFreshnessAssumesThatAtMostTheFaultLimitRunsFromDiskImages(t *testing.T)
 			} else {
 				require.Equal(t, previous, string(result.Record.Value))
 			}
-			// The writes return with the members that hold them.
 			n.RestartPeers(n.Peers[5:])
 			n.RunFor(5 * time.Minute)
+			if imageCount > 2 {
+				// A quorum can exclude the two remaining holders, so only later writes are certain to be read.
+				n.WriteAll()
+			}
 			n.RequireAllSaved()
 		})
 	}
