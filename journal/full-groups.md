@@ -23,7 +23,10 @@ Members can disagree, for example behind split-horizon DNS. They then derive dif
 **Results,** simulated, five seeds each. With one, two or three members of 7 and all spares cut off for 20 minutes, every proven configuration keeps 7 slots. Writes continue in the first two cases, and the
 third serves again after the partition. With only the rule for epochs, the third case still fell to 4 slots in its recovery. A group of 16 with 9 survivors stays unavailable for 30 minutes, and has all records about 4 minutes after two new peers start (one run timed).
 
+**We missed merges.** Campaign seed 2500 merged a half of 5 members with a full one of 7, and the result had the 5. A half now takes part only if its sibling has its own minimum size, which once true stays true,
+and the supervisor orders no other merge (`TestFullGroupDoesNotMergeWithASmallerOne`). One case remains, by reading: a lower half that becomes full after a small upper half has yielded, if that upper half then recovers the merge.
+
 **Limits.** Vacancies are still filled from the peers that the supervisor reaches, so a side on which a third of the candidates collude can still weaken a group, as it can in a larger network.
-The campaign's addresses are on loopback, so it covers this rule only where it sets the minimum itself.
+The campaign's addresses are on loopback, so it sets the minimum itself, on half of its seeds.
 
 **A wrong guess.** The second test first failed with 10 of 11 votes after the recovery, which looked like a fault of bare quorums. The test's own address function had given the reader the address of a member.

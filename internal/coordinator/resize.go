@@ -141,6 +141,10 @@ func (s *Supervisor) findMergePartner(g *group) *group {
 		!slices.Equal(sibling.config().SplitEpochs, g.config().SplitEpochs) {
 		return nil
 	}
+	minSize := max(s.network.GetMinSuccessorSize(g.config()), s.network.GetMinSuccessorSize(sibling.config()))
+	if min(g.config().Size(), sibling.config().Size()) < minSize {
+		return nil
+	}
 	return sibling
 }
 

@@ -136,6 +136,8 @@ func (m *membership) canMerge() bool {
 func (m *membership) allowsResize(transition message.Transition) bool {
 	prefix := m.config.Prefix
 	isMergeable := !m.config.MergePrepared && m.sibling != nil && m.isOrdered(ring.ResizeMerge)
+	// The range may pass to the members of the sibling. One that is large enough stays so.
+	isMergeable = isMergeable && m.sibling.Size() >= m.getMinSuccessorSize()
 	lacksReservation := m.getSiblingGeneration() > m.config.ReservedGeneration()
 	switch transition {
 	case message.TransitionSplit:
