@@ -102,8 +102,9 @@ func TestQuorumThatRestartsAfterAResetAnswersNoRead(t *testing.T) {
 				c.SupervisorHost.Kill()
 			}
 			if informant == "bootstrap peer" {
-				c.Parameters.Bootstrap = []ring.Contact{{Address: others[0].Host.Address()}}
-				others = others[1:]
+				informed := c.ListMembers(l.First.Config())[0]
+				c.Parameters.Bootstrap = []ring.Contact{{Address: informed.Host.Address()}}
+				others = slices.DeleteFunc(others, func(peer *cluster.Peer) bool { return peer == informed })
 			}
 			if informant != "candidate" {
 				cluster.CrashPeers(others)
