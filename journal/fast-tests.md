@@ -61,7 +61,7 @@ It imports `lookup`, whose tests therefore became external, with an `export_test
 
 ## Other seeds
 
-The 648 short tests of the packages with seeded fixtures ran with `POLLEN_TEST_SEED` 1 to 3. The slow tests of the lookup path and of `netupdate` also ran with 1, and passed.
+The 648 short tests of the packages with seeded fixtures ran with `POLLEN_TEST_SEED` 1 to 3. The slow tests of `group`, of the lookup path and of `netupdate` also ran with 1, and passed.
 
 | Test | Failing seeds | Failure |
 |---|---|---|

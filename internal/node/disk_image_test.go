@@ -66,6 +66,8 @@ func TestFreshnessAssumesThatAtMostTheFaultLimitRunsFromDiskImages(t *testing.T)
 			n.RunFor(5 * time.Minute)
 			if imageCount > 2 {
 				// A quorum can exclude the two remaining holders, so only later writes are certain to be read.
+				n.RestartSupervisor()
+				n.writeWhenWritable(time.Minute)
 				n.WriteAll()
 			}
 			n.RequireAllSaved()
