@@ -45,7 +45,7 @@ func (s *Store) load(contents Contents) error {
 	if errors.Is(err, ErrUnknownVersion) {
 		return err
 	}
-	isHeaderLost := err != nil
+	isHeaderLost := errors.Is(err, ErrCorrupt)
 	if isHeaderLost {
 		h = header{contents.Start, contents.End}
 	}
