@@ -36,7 +36,9 @@ func (r *run) eraseIdentity(id identity.ID) {
 		}
 	}
 	for _, config := range r.listDependentConfigs(id, (*ring.Config).Majority) {
-		r.isDepleted[config.Hash()] = r.isDepleted[config.Hash()] || !r.erasedIDs[id] && r.countSurvivors(config) == config.Majority()
+		if !r.erasedIDs[id] && r.countSurvivors(config) == config.Majority() {
+			r.depleted = append(r.depleted, config.Prefix)
+		}
 	}
 	r.erasedIDs[id] = true
 }

@@ -179,7 +179,7 @@ func (r *run) resetStalledRanges(pending []keyspace.Prefix, calmAt time.Duration
 		if !slices.ContainsFunc(pending, config.Prefix.Overlaps) || !lacksMajority && !r.lacksOrderer(config) {
 			continue
 		}
-		if lacksMajority && !r.isDepleted[config.Hash()] {
+		if lacksMajority && !slices.ContainsFunc(r.depleted, config.Prefix.Overlaps) {
 			r.monitor.ReportOpenBug(config.Prefix, "the successor %s has no majority of honest members", config.Ref)
 		}
 		request.Prefixes = append(request.Prefixes, config.Prefix)

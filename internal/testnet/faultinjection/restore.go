@@ -24,6 +24,11 @@ func (r *run) restoreRing() bool {
 	r.restartClients()
 	backup := r.exportRing()
 	if backup == nil {
+		// For a moment after a reset, a route can still show a loading group.
+		r.waitUntil(2*heartbeat, func() bool { return false })
+		backup = r.exportRing()
+	}
+	if backup == nil {
 		r.reportUnavailability("export incomplete", []keyspace.Prefix{{}})
 		return false
 	}
@@ -94,6 +99,7 @@ func (r *run) exportRing() *archive.Reader {
 	if err != nil {
 		panic(err)
 	}
+	r.log("export read", "ranges", reader.Ranges)
 	if slices.ContainsFunc(reader.ListRanges(keyspace.Prefix{}), func(archived archive.Range) bool { return !archived.IsComplete }) {
 		return nil
 	}

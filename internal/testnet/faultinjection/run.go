@@ -66,8 +66,8 @@ type run struct {
 	machines       []*machine
 	// erasedIDs are the identities that never return.
 	erasedIDs map[identity.ID]bool
-	// isDepleted holds the configurations that a fault has left without an honest majority.
-	isDepleted                    map[ring.Hash]bool
+	// depleted holds the ranges in which a fault has taken the honest majority of a configuration.
+	depleted                      []keyspace.Prefix
 	oldDiskCount, wrongClockCount int
 	orderedConfigs                []*ring.Config
 
@@ -88,7 +88,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 		parameters: drawParameters(network.Random()), random: network.Random(), network: network,
 		control: network.AddHost("campaign", virtual.MakeAddress(controlIndex)),
 		monitor: invariant.NewMonitor(network.Now), trace: crc32.NewIEEE(),
-		erasedIDs: map[identity.ID]bool{}, isDepleted: map[ring.Hash]bool{},
+		erasedIDs: map[identity.ID]bool{},
 	}
 	r.healedAt = map[*partition]time.Duration{}
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
