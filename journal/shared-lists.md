@@ -12,4 +12,4 @@ of each other, four times a second, against 16 real peers on loopback. The figur
 | One name for each device | 0 of 527 | 0 |
 
 The fourth method looks like compare-and-swap, but a write that is reported as superseded may still be read, so its retry duplicates the entry. A real
-compare-and-swap, whose conflict means "no effect", was not built. [The manual](../docs/applications.md#a-list-that-several-devices-update) shows only the last method.
+compare-and-swap, whose conflict means "no effect", was not built. It [exists now](conditional-write-api.md).
