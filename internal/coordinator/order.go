@@ -70,8 +70,8 @@ func computeThresholdOffset(stalled *ring.Config, plan *ring.Succession, thresho
 	return offset
 }
 
-// orderRecovery gets the verified request of g ordered, with threshold promises, and sends the order to its members. The
-// supervisor signs that order itself, unless the plan names the arbiter.
+// orderRecovery gets the verified request of g ordered, with threshold promises, and sends the order to its members.
+// The supervisor signs that order itself, unless the plan names the arbiter.
 func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, threshold int, onDone func(ring.Ref, error)) {
 	g.recoveryOrderedAt = s.env.Now()
 	stalled := request.Stalled.Config()
@@ -97,7 +97,8 @@ func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, thre
 	})
 }
 
-// consentToRecovery passes the plan to order for request to onDone. If that needs the supervisor's consent, it is durable.
+// consentToRecovery passes the plan to order for request to onDone. If that needs the supervisor's consent, it is
+// durable.
 func (s *Supervisor) consentToRecovery(request *ring.RecoveryRequest, onDone func(*ring.Succession, error)) {
 	plan, err := &request.Succession, error(nil)
 	if plan.Orderers().IncludesSupervisor() {

@@ -17,7 +17,8 @@ type orderRequests struct {
 	pendingRequest *ring.RecoveryRequest
 	// Requests have arrived without a long gap from firstRequestAt to lastRequestAt.
 	firstRequestAt, lastRequestAt time.Duration
-	// declinedOrderers are those of the valid request that the supervisor last left to the operator, at requestDeclinedAt.
+	// declinedOrderers are those of the valid request that the supervisor last left to the operator, at
+	// requestDeclinedAt.
 	declinedOrderers  ring.Orderers
 	requestDeclinedAt time.Duration
 	// postponedAt is when the probes last suggested a partition, and confirmedAt when they last
@@ -35,8 +36,9 @@ func (s *Supervisor) getOrderTimeout() time.Duration {
 	return max(s.network.Timing.Heartbeat*3/4, 2*callTimeout)
 }
 
-// handleOrderRequest replies only with an order that the supervisor has sent before. A new one goes to all members. Only the
-// operator gets a recovery from fewer than a majority: the other members may be running, and no lease or probe excludes that.
+// handleOrderRequest replies only with an order that the supervisor has sent before. A new one goes to all members.
+// Only the operator gets a recovery from fewer than a majority: the other members may be running, and no lease or probe
+// excludes that.
 func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message.OrderRequest) {
 	request, now := &orderRequest.RecoveryRequest, s.env.Now()
 	call.Reply(&message.OrderReply{Order: s.signSentOrder(request.Config)})

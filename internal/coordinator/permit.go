@@ -28,8 +28,8 @@ func (s *Supervisor) findArbiter(prefix keyspace.Prefix) *group {
 	return nil
 }
 
-// fetchPermittedOrder sends request, which has a permit, to the members of the arbiter until one of them replies with an
-// order, or until deadline.
+// fetchPermittedOrder sends request, which has a permit, to the members of the arbiter until one of them replies with
+// an order, or until deadline.
 func (s *Supervisor) fetchPermittedOrder(request *message.OrderRequest, deadline time.Duration, onDone func(*ring.OrderProof, error)) {
 	arbiter := s.findArbiter(request.Config.Prefix)
 	if arbiter == nil {

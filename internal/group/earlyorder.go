@@ -8,12 +8,12 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// An ordinary order is valid once a quorum is ready in the epoch that holds it. A group that has just been recovered would
-// first have to finish its copies, and adjacent stalled ranges would return minutes apart. So it starts the agreement on that
-// epoch at once, with the members that give partial votes, and signs ring.ClaimOrder in place of each precommit. A quorum of
-// those fixes the successor like a decision, but starts no handoff and transfers no record. The precommits follow once the
-// group is active. If it is recovered again before that, the signers promise only to a plan that carries the order.
-// spec/early_order.pml checks that.
+// An ordinary order is valid once a quorum is ready in the epoch that holds it. A group that has just been recovered
+// would first have to finish its copies, and adjacent stalled ranges would return minutes apart. So it starts the
+// agreement on that epoch at once, with the members that give partial votes, and signs ring.ClaimOrder in place of each
+// precommit. A quorum of those fixes the successor like a decision, but starts no handoff and transfers no record. The
+// precommits follow once the group is active. If it is recovered again before that, the signers promise only to a plan
+// that carries the order. spec/early_order.pml checks that.
 
 // mayOrderEarly reports whether the member may vote on an order although its recovered group is not active.
 func (m *membership) mayOrderEarly() bool {

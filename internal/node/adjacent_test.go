@@ -14,8 +14,8 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// stallAdjacentRanges takes the quorum of the first stalledCount of four disjoint groups of seven. The supervisor is down,
-// and no copy ends for copyDuration.
+// stallAdjacentRanges takes the quorum of the first stalledCount of four disjoint groups of seven. The supervisor is
+// down, and no copy ends for copyDuration.
 func stallAdjacentRanges(t *testing.T, stalledCount int, copyDuration time.Duration) (*testNetwork, []*ring.Config) {
 	n, configs := startDisjointGroups(t, 2)
 	n.AddPeers(24)

@@ -45,8 +45,8 @@ func (r *rivalRequests) signRequests() {
 	r.first, r.second = r.SignRequest(r.stalled, cluster.BuildRecovery(r.stalled)), r.SignRequest(r.stalled, secondPlan)
 }
 
-// requestOrder repeats request to the supervisor and to the next group for duration. It returns the successors for which
-// any of them has replied with an order.
+// requestOrder repeats request to the supervisor and to the next group for duration. It returns the successors for
+// which any of them has replied with an order.
 func (r *rivalRequests) requestOrder(request *message.OrderRequest, duration time.Duration) (ordered []ring.Hash) {
 	members := r.ListMembers(r.stalled)
 	requester := members[slices.IndexFunc(members, func(peer *testPeer) bool { return peer.Host.IsRunning() })]
@@ -130,7 +130,7 @@ func TestSupervisorOrdersNothingForARangeThatNamesItsArbiter(t *testing.T) {
 	slowtest.Skip(t)
 	r := startRivalRequests(t, 0)
 	cluster.CrashPeers(r.ListMembers(r.other)[:3])
-	r.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
+	r.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
 		request, isRequest := m.(*message.OrderRequest)
 		return isRequest && request.Config.Prefix == r.other.Prefix
 	}
@@ -380,7 +380,8 @@ func TestOperatorRecoversGroupsThatStallBeforeTheyNameAnOrderer(t *testing.T) {
 	}
 }
 
-// The last range names its arbiter once it is deeper than ring.MaxSupervisorDepth. The test reverses the roles, and uses a small ring.
+// The last range names its arbiter once it is deeper than ring.MaxSupervisorDepth. The test reverses the roles, and
+// uses a small ring.
 func TestHandoffFromTheArbiterToTheSupervisorIsRecoveredByBoth(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 60, 10, 1, cluster.DisableResizes)

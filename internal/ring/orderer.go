@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// MaxSupervisorDepth is the longest prefix at which the last range of the ring names the supervisor. In a smaller ring
-	// all groups can stall together, and the recoveries then need a start outside it. Safety does not depend on the value.
-	// journal/named-orderer.md has the probabilities.
+	// MaxSupervisorDepth is the longest prefix at which the last range of the ring names the supervisor. In a smaller
+	// ring all groups can stall together, and the recoveries then need a start outside it. Safety does not depend on
+	// the value. journal/named-orderer.md has the probabilities.
 	MaxSupervisorDepth = 7
 
 	// ordererTag is a tag in Config.Extensions.
@@ -27,8 +27,8 @@ func (id *StoreID) Code(c *wire.Codec) { c.Fixed(id[:]) }
 // Orderer is the one party that may order the recovery of a configuration. spec/named_orderer.pml and
 // spec/orderer_resize.pml check the rules of this file.
 type Orderer struct {
-	// Store names the supervisor that runs on that store. If it is zero, the orderer is the arbiter: the group that holds
-	// the next key.
+	// Store names the supervisor that runs on that store. If it is zero, the orderer is the arbiter: the group that
+	// holds the next key.
 	Store StoreID
 	// ResetNumber excludes an arbiter that a later reset has created, which lacks the earlier orders.
 	ResetNumber uint32
@@ -78,8 +78,9 @@ func (n *Network) FindArbiterReset(prefix keyspace.Prefix) uint32 {
 	return 0
 }
 
-// Orderers are the parties whose consent a recovery needs: those of all predecessors that hold its last key. They differ
-// only in the handoff that changes the orderer. The supervisor then consents by a Permit, and the arbiter orders.
+// Orderers are the parties whose consent a recovery needs: those of all predecessors that hold its last key. They
+// differ only in the handoff that changes the orderer. The supervisor then consents by a Permit, and the arbiter
+// orders.
 type Orderers struct {
 	prefix keyspace.Prefix
 	named  []Orderer
