@@ -114,7 +114,8 @@ func (c *exportCommand) exportNetwork(ctx context.Context, network *pollen.Netwo
 		return err
 	}
 	_, err = daemon.Await(ctx, d, func(n *node.Node, finish func(struct{}, error)) env.Cancel {
-		return export.NewClient(d.GetEnv(), d.Network(), n).Export(c.Range, output, func(err error) { finish(struct{}{}, err) })
+		return export.NewClient(d.GetEnv(), d.Network(), n).
+			Export(c.Range, output, func(err error) { finish(struct{}{}, err) })
 	})
 	return errors.Join(err, d.Close())
 }
@@ -138,7 +139,10 @@ func (c *exportCommand) printReport(ranges []archive.Range) error {
 			state = "incomplete"
 			incompleteCount++
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", r.Prefix, formatMemberCount(r.MemberCount, r.GroupSize), r.RecordCount, state))
+		rows = append(
+			rows,
+			fmt.Sprintf("%s\t%s\t%d\t%s", r.Prefix, formatMemberCount(r.MemberCount, r.GroupSize), r.RecordCount, state),
+		)
 	}
 	summary := fmt.Sprintf("Wrote %d entries (%.1f MB) to %s.\n", recordCount, float64(byteCount)/1e6, c.File)
 	text := formatReport(summary, "PREFIX\tMEMBERS\tENTRIES\tSTATE", rows)

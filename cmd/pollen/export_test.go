@@ -115,3 +115,23 @@ func TestExportOfUnusableDirectoriesWritesNoFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+func TestExportOfDamagedDirectoriesHasTheirValidRecords(t *testing.T) {
+	s := newShell(t)
+	copied := filepath.Join(s.home, "copy")
+	require.NoError(t, os.CopyFS(copied, os.DirFS("../../testdata/disk-format-2")))
+	s.environment = append(s.environment, "POLLEN_NETWORK=copy/network.toml")
+	require.NoError(t, os.Remove(filepath.Join(copied, "peer-0/store/store.header")))
+	require.NoError(t, os.Remove(filepath.Join(copied, "peer-0/store/store.lock")))
+	log, err := os.ReadFile(filepath.Join(copied, "peer-1/store/store-00000000.log"))
+	require.NoError(t, err)
+	log[0] ^= 1
+	s.writeFile("copy/peer-1/store/store-00000000.log", string(log))
+	before := describeFiles(t, copied)
+	for _, name := range []string{"peer-0", "peer-1"} {
+		require.Contains(t, s.run(exitUnavailable, "export", name, "copy/"+name).stdout, "no group")
+		values := readArchivedValues(t, filepath.Join(copied, "network.toml"), filepath.Join(s.home, name))
+		require.Equal(t, "second", values["profile"])
+	}
+	require.Equal(t, before, describeFiles(t, copied))
+}

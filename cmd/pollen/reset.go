@@ -106,7 +106,11 @@ func loadRootKey(path string, network *pollen.Network) (*identity.Key, error) {
 }
 
 // verifyArchive reads every record that the reset will load, so that a damaged file interrupts no range.
-func (c *ringResetCommand) verifyArchive(ctx context.Context, file *os.File, network *pollen.Network) (*archive.Reader, error) {
+func (c *ringResetCommand) verifyArchive(
+	ctx context.Context,
+	file *os.File,
+	network *pollen.Network,
+) (*archive.Reader, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -143,7 +147,11 @@ func (c *ringResetCommand) saveResets(list *ring.ResetList) error {
 }
 
 // runLoader completes options with a client on a real socket.
-func runLoader(ctx context.Context, network *pollen.Network, options loader.Options) (results []loader.Result, err error) {
+func runLoader(
+	ctx context.Context,
+	network *pollen.Network,
+	options loader.Options,
+) (results []loader.Result, err error) {
 	options.LoaderKey, err = loader.LoadKey(options.Workspace, keyfile.Generate())
 	if err != nil {
 		return nil, err
@@ -180,7 +188,11 @@ func explainResetError(err error, workspace directoryWorkspace) error {
 	const rerunHint = "run the same command again; it continues where this one has stopped"
 	switch {
 	case errors.Is(err, context.Canceled):
-		return &commandError{errors.New("interrupted; a sealed range serves nothing until its reset ends"), exitError, rerunHint}
+		return &commandError{
+			errors.New("interrupted; a sealed range serves nothing until its reset ends"),
+			exitError,
+			rerunHint,
+		}
 	case errors.Is(err, loader.ErrUnavailable):
 		return &commandError{err, exitUnavailable, `check "pollen ring status", and ` + rerunHint}
 	case errors.Is(err, loader.ErrOtherReset):
@@ -188,7 +200,11 @@ func explainResetError(err error, workspace directoryWorkspace) error {
 	case errors.Is(err, ring.ErrReset):
 		return &commandError{err, exitError, "another operator has reset the range since; let that command finish"}
 	}
-	return addHint(err, loader.ErrInvalidState, fmt.Sprintf("delete %s and run the command again, which loses no record", workspace))
+	return addHint(
+		err,
+		loader.ErrInvalidState,
+		fmt.Sprintf("delete %s and run the command again, which loses no record", workspace),
+	)
 }
 
 // outcomeTexts explain the outcomes of a reset.
@@ -211,7 +227,10 @@ func (c *ringResetCommand) printResults(results []loader.Result) error {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", r.Prefix, members, r.RecordCount, outcomeTexts[r.Outcome]))
 	}
 	summary := fmt.Sprintf("Added the reset to %s. Back that file up, and use it for every later change.\n", c.Network)
-	return c.printResult(map[string]any{"ranges": results}, formatReport(summary, "PREFIX\tMEMBERS\tENTRIES\tRESULT", rows))
+	return c.printResult(
+		map[string]any{"ranges": results},
+		formatReport(summary, "PREFIX\tMEMBERS\tENTRIES\tRESULT", rows),
+	)
 }
 
 // directoryWorkspace is a loader.Workspace with one file for each name.

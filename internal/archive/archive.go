@@ -54,7 +54,8 @@ type Range struct {
 	Prefix keyspace.Prefix `json:"prefix"`
 	// Era is that of the group. No record has a later one.
 	Era uint16 `json:"era"`
-	// MemberCount members of a group of GroupSize have supplied all that they held. GroupSize is zero if no group was found.
+	// MemberCount members of a group of GroupSize have supplied all that they held. GroupSize is zero if no
+	// group was found.
 	MemberCount uint8 `json:"member_count"`
 	GroupSize   uint8 `json:"group_size"`
 	// IsComplete says that those were a quorum, so that the range has every write that was saved before the export.

@@ -144,7 +144,13 @@ func (c *Cursor) ReadBlock() ([]*record.Record, error) {
 	}
 	selected, err := c.selectRecords(block, current)
 	if err != nil {
-		return nil, fmt.Errorf("read range %s: %w: the block at offset %d: %w", current.Prefix, ErrDamaged, current.offset, err)
+		return nil, fmt.Errorf(
+			"read range %s: %w: the block at offset %d: %w",
+			current.Prefix,
+			ErrDamaged,
+			current.offset,
+			err,
+		)
 	}
 	current.offset, current.RecordCount = uint64(next), current.RecordCount-uint64(len(block))
 	return selected, nil

@@ -56,10 +56,8 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		s.store.Sync(func() { request.Reply(reply) })
 	}
 	switch {
-	case m.Step == message.ResetCheckReady && s.maySampleForReset(m.Prefix.Length > 0):
-		request.Reply(&message.ResetReply{})
 	case m.Step == message.ResetCheckReady:
-		request.Reply(&message.ResetReply{Refusal: errRefilling.Error()})
+		request.Reply(s.checkReadyForReset(m.Prefix))
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
 		request.Reply(&message.ResetReply{Refusal: fmt.Sprintf("the sender is not the loader of the latest reset of %s", m.Prefix)})
 	case m.Step == message.ResetListSealed:
@@ -71,6 +69,17 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		proof, err := s.startFirstConfig(m.Draft)
 		finish(&message.ResetReply{Proofs: []*ring.Proof{proof}}, err)
 	}
+}
+
+// checkReadyForReset refuses while a new group of prefix could not be sampled, or would get no write lease.
+func (s *Supervisor) checkReadyForReset(prefix keyspace.Prefix) *message.ResetReply {
+	switch isPartial := prefix.Length > 0; {
+	case !s.maySampleForReset(isPartial):
+		return &message.ResetReply{Refusal: errRefilling.Error()}
+	case isPartial && s.relearning != nil:
+		return &message.ResetReply{Refusal: "it is still relearning the resets after a restore"}
+	}
+	return &message.ResetReply{}
 }
 
 func (s *Supervisor) listSealed(prefix keyspace.Prefix) *message.ResetReply {

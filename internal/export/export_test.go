@@ -55,7 +55,10 @@ func newResult() *result { return &result{records: map[keyspace.Key]*record.Reco
 func startExport(c *cluster.Cluster, prefixes []keyspace.Prefix, r *result, output export.Output) {
 	host, startedAt := c.AddHost("exporter", c.MakeAddress(exporterIndex)), c.Now()
 	network := new(*c.Parameters)
-	n := c.StartNode(host, node.Options{Network: network, Key: identity.GenerateKey(host.Random()), UploadLimit: 125_000_000})
+	n := c.StartNode(
+		host,
+		node.Options{Network: network, Key: identity.GenerateKey(host.Random()), UploadLimit: 125_000_000},
+	)
 	host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
 		r.receivedBytes += len(datagram)
 		n.Receive(from, datagram)
@@ -110,7 +113,10 @@ func putRecord(c *cluster.Cluster, peers []*cluster.Peer, r *record.Record) {
 
 func TestExportReadsEveryRangeAndEveryKindOfEntry(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{PeerCount: 20, GroupSize: 7, Depth: 2})
-	fence, err := signRecord(c, record.Record{Name: "prepared", Sequence: 9}).BuildPromise(c.Parameters.ID, record.RoleFence, 1)
+	fence, err := signRecord(
+		c,
+		record.Record{Name: "prepared", Sequence: 9},
+	).BuildPromise(c.Parameters.ID, record.RoleFence, 1)
 	require.NoError(t, err)
 	entries := []*record.Record{
 		fence, signRecord(c, record.Record{Kind: record.KindTombstone, Name: "deleted", Sequence: 2}),
@@ -141,7 +147,14 @@ func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
 	slowtest.Skip(t)
 	const groupSize, colluderCount, storedCount, injectedCount, valueSize = 64, 21, 500, 1024, 1000
 	colluders := map[int]*adversary.Colluder{}
-	c := cluster.New(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, AdjustTiming: []func(*ring.Timing){cluster.DisableRotation}})
+	c := cluster.New(
+		t,
+		cluster.Options{
+			PeerCount:    groupSize,
+			GroupSize:    groupSize,
+			AdjustTiming: []func(*ring.Timing){cluster.DisableRotation},
+		},
+	)
 	c.WrapTransport = func(peer *cluster.Peer, transport rpc.Transport) rpc.Transport {
 		if peer.Index >= colluderCount {
 			return transport
@@ -160,7 +173,8 @@ func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
 		_, isSummaryRequest := m.(*message.SummaryRequest)
 		return isSummaryRequest
 	}
-	for _, tactic := range []string{"honest", "omitted_records", "empty_index", "downgraded_records", "injected_records", "drop"} {
+	tactics := []string{"honest", "omitted_records", "empty_index", "downgraded_records", "injected_records", "drop"}
+	for _, tactic := range tactics {
 		for _, colluder := range colluders {
 			colluder.SetPlan(adversary.Plan{Strategies: []string{tactic}, TargetKeys: []keyspace.Key{{}}})
 		}
@@ -174,7 +188,14 @@ func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
 		require.Less(t, len(r.records), storedCount+injectedCount/2, tactic)
 		copyCount := float64(r.receivedBytes) / (storedCount * valueSize)
 		require.Less(t, copyCount, cmp.Or(map[string]float64{"honest": 1.6}[tactic], 5), tactic)
-		t.Logf("%s: %s, %d bytes, %d entries, %d members", tactic, r.duration, r.receivedBytes, len(r.records), r.ranges[0].MemberCount)
+		t.Logf(
+			"%s: %s, %d bytes, %d entries, %d members",
+			tactic,
+			r.duration,
+			r.receivedBytes,
+			len(r.records),
+			r.ranges[0].MemberCount,
+		)
 	}
 }
 
@@ -193,7 +214,10 @@ func TestExportRefusesAnErasedValueThatHasNotExpiredAndAFutureEra(t *testing.T) 
 
 func TestExportFollowsHandoffsAndASplit(t *testing.T) {
 	slowtest.Skip(t)
-	c := cluster.Start(t, cluster.Options{PeerCount: 7, GroupSize: 7, AdjustTiming: []func(*ring.Timing){cluster.ShortenLists}})
+	c := cluster.Start(
+		t,
+		cluster.Options{PeerCount: 7, GroupSize: 7, AdjustTiming: []func(*ring.Timing){cluster.ShortenLists}},
+	)
 	c.StoreRecords(c.Peers, 100, 100)
 	first, r := c.ListHealthyGroups()[0], newResult()
 	c.AddPeers(33)
@@ -233,28 +257,31 @@ func (f requestFilter) SetHandler(handler func(*rpc.Request)) {
 	})
 }
 
-func TestExportFollowsAHandoffDuringItsMerge(t *testing.T) {
-	var firstTag message.Tag
-	droppedCount := 0
-	isFirstMerge := func(request *rpc.Request) bool {
+// The members drop the first request of each merge until the first group has lost its quorum to handoffs.
+func TestExportFollowsHandoffsDuringItsMerge(t *testing.T) {
+	isBlocked, droppedCount := true, 0
+	isDropped := func(request *rpc.Request) bool {
 		m, isSummaryRequest := request.Message.(*message.SummaryRequest)
-		if !isSummaryRequest || m.SymbolEnd == 0 || m.Scope.Source != firstTag || request.Address != virtual.MakeAddress(exporterIndex) {
+		if !isBlocked || !isSummaryRequest || m.SymbolEnd == 0 || request.Address != virtual.MakeAddress(exporterIndex) {
 			return false
 		}
 		droppedCount++
 		return true
 	}
-	c := cluster.Start(t, cluster.Options{PeerCount: 12, GroupSize: 7, WrapTransport: func(_ *cluster.Peer, inner rpc.Transport) rpc.Transport {
-		return requestFilter{inner, isFirstMerge}
-	}})
-	first, r := c.ListHealthyGroups()[0], newResult()
-	firstTag = message.NewTag(first.Hash())
+	wrap := func(_ *cluster.Peer, inner rpc.Transport) rpc.Transport { return requestFilter{inner, isDropped} }
+	timing := []func(*ring.Timing){func(timing *ring.Timing) { timing.Heartbeat = 2 * time.Second }}
+	c := cluster.Start(t, cluster.Options{PeerCount: 16, GroupSize: 7, WrapTransport: wrap, AdjustTiming: timing})
+	members, r := c.ListMembers(c.ListHealthyGroups()[0]), newResult()
 	startExport(c, wholeRing, r, r.addRange)
 	c.WaitUntil(time.Minute, func() bool { return droppedCount > 0 })
-	c.StopPeers(c.ListMembers(first)[:2])
-	c.WaitUntil(time.Minute, func() bool { return r.isDone })
+	for leaving := range slices.Chunk(members[:4], 2) {
+		c.StopPeers(leaving)
+		c.WaitUntilHealthy(time.Minute)
+	}
+	isBlocked = false
+	// A merge of the first group would end only after its stall timeout.
+	c.WaitUntil(10*time.Second, func() bool { return r.isDone })
 	r.requireComplete(c)
-	require.Less(t, r.duration, 15*time.Second, "the merge must not wait for its stall timeout")
 }
 
 func TestExportReadsMembersBehindNAT(t *testing.T) {
@@ -331,7 +358,10 @@ func TestStoppedStoresGiveTheNewestVersionAndCountEachMemberOnce(t *testing.T) {
 	members := c.ListMembers(c.ListHealthyGroups()[0])
 	cluster.CrashPeers(members[:1])
 	c.WriteAll()
-	live := signRecord(c, record.Record{Name: "expiring", Sequence: 2, ExpiresAt: record.MaxExpiresAt, Value: []byte("live")})
+	live := signRecord(
+		c,
+		record.Record{Name: "expiring", Sequence: 2, ExpiresAt: record.MaxExpiresAt, Value: []byte("live")},
+	)
 	c.Saved[live.Name] = "live"
 	putRecord(c, members[1:3], live.Prune())
 	putRecord(c, members[3:4], live)

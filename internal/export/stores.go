@@ -49,8 +49,19 @@ type versionedRecord struct {
 
 // ExportStores passes disjoint ranges that cover prefixes to output. Each has the newest version of every key that any
 // of stores holds, and counts the members of its newest group to which one of them belonged.
-func ExportStores(ctx context.Context, networkID [32]byte, stores []StoppedStore, prefixes []keyspace.Prefix, output Output) error {
-	v := &inventory{networkID: networkID, stores: stores, configs: map[ring.Ref]*ring.Config{}, members: map[identity.ID]bool{}}
+func ExportStores(
+	ctx context.Context,
+	networkID [32]byte,
+	stores []StoppedStore,
+	prefixes []keyspace.Prefix,
+	output Output,
+) error {
+	v := &inventory{
+		networkID: networkID,
+		stores:    stores,
+		configs:   map[ring.Ref]*ring.Config{},
+		members:   map[identity.ID]bool{},
+	}
 	v.occupied = make([][]keyspace.Prefix, len(stores))
 	err := v.readStores(ctx, func(int) bool { return true }, v.addStore)
 	if err != nil {
@@ -67,8 +78,12 @@ func ExportStores(ctx context.Context, networkID [32]byte, stores []StoppedStore
 	return nil
 }
 
-// readStores passes each selected store to read, one at a time. Opening takes most of the time, and uses all processors.
-func (v *inventory) readStores(ctx context.Context, isSelected func(index int) bool, read func(int, *store.Store) error) error {
+// readStores passes each selected store to read, one at a time. It opens several at once, since opening is slow.
+func (v *inventory) readStores(
+	ctx context.Context,
+	isSelected func(index int) bool,
+	read func(int, *store.Store) error,
+) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), WorkerCount))
 	var mutex sync.Mutex
@@ -118,7 +133,8 @@ func (v *inventory) exportRange(ctx context.Context, part ring.Part, output Outp
 		return err
 	}
 	var records []*record.Record
-	for _, key := range slices.SortedFunc(maps.Keys(newest), func(a, b keyspace.Key) int { return bytes.Compare(a[:], b[:]) }) {
+	compareKeys := func(a, b keyspace.Key) int { return bytes.Compare(a[:], b[:]) }
+	for _, key := range slices.SortedFunc(maps.Keys(newest), compareKeys) {
 		// A peer stores no record of a future era, so a later one shows a group that no store has belonged to.
 		if newest[key].Era() > exported.Era {
 			exported = archive.Range{Prefix: part.Prefix, Era: newest[key].Era()}

@@ -221,11 +221,16 @@ func (o *operator) startWorkload(interval time.Duration) *workload {
 	writer := o.StartNode(host, node.Options{Key: identity.GenerateKey(host.Random())})
 	w.stop = env.Repeat(host, interval, func() {
 		draft := record.Record{Name: fmt.Sprint("at ", o.Now()), Value: []byte("value")}
-		writer.Client.Put(cluster.OwnerKey, draft, lookup.WriteOptions{Timeout: 2 * time.Second}, func(_ *record.Record, err error) {
-			if err == nil {
-				w.savedNames = append(w.savedNames, draft.Name)
-			}
-		})
+		writer.Client.Put(
+			cluster.OwnerKey,
+			draft,
+			lookup.WriteOptions{Timeout: 2 * time.Second},
+			func(_ *record.Record, err error) {
+				if err == nil {
+					w.savedNames = append(w.savedNames, draft.Name)
+				}
+			},
+		)
 	})
 	return w
 }

@@ -1,12 +1,13 @@
 // Package loader runs "pollen ring reset": it signs a reset, reads each range from its sealed members and from an
 // archive, and loads and opens the new groups. Package reset has the protocol of each step.
 //
-// The loader saves what it has signed before it sends it, so a later run resumes. It saves no records: the sealed members
-// keep them until the new group serves. Without the saved state, a later run signs another reset and finds those members again.
+// The loader saves what it has signed before it sends it, so a later run resumes. It saves no records: the sealed
+// members keep them until the new group serves. Without the saved state, a later run signs another reset and finds
+// those members again.
 //
 // A run has one round for each reset. A second follows if the sealed members show that a range is wider or in a later
-// era than planned, if a new group fails or a neighbour stalls, and to discard records.
-// So an era ends only after the sealed members have had their whole time to answer.
+// era than planned, if a new group fails or a neighbour stalls, and to discard records. So an era ends only after the
+// sealed members have had their whole time to answer.
 package loader
 
 import (
@@ -27,6 +28,7 @@ import (
 
 const (
 	maxRoundCount = 4
+	maxErrorCount = 8
 	retryInterval = time.Second
 	// stepTimeout covers a supervisor that has just started, and samples no group until its registry has refilled.
 	stepTimeout = 15 * time.Minute
@@ -157,7 +159,11 @@ func (l *loader) beginRun(known *ring.ResetList, conflicting []keyspace.Prefix) 
 		l.publishResets(known)
 	default:
 		l.findUnfinishedRanges(known, func(unfinished []keyspace.Prefix) {
-			l.surveyRanges(known, slices.Concat(conflicting, unfinished), func(ranges []plannedRange) { l.startRound(known, ranges) })
+			l.surveyRanges(
+				known,
+				slices.Concat(conflicting, unfinished),
+				func(ranges []plannedRange) { l.startRound(known, ranges) },
+			)
 		})
 	}
 }
@@ -246,7 +252,7 @@ func (l *loader) loadGroups() {
 // finishRound looks for stalled neighbours again, because one may have stalled since the survey.
 func (l *loader) finishRound() {
 	if len(l.errs) > 0 {
-		l.finish(errors.Join(l.errs...))
+		l.finish(joinErrors(l.errs))
 		return
 	}
 	l.addStalledRanges(l.Network.Resets, removeCoveredRanges(l.nextRanges), func(ranges []plannedRange, stalled []Result) {
@@ -260,6 +266,14 @@ func (l *loader) finishRound() {
 			l.startRound(l.Network.Resets, ranges)
 		}
 	})
+}
+
+// joinErrors shortens the errors of many ranges, which are mostly alike.
+func joinErrors(errs []error) error {
+	if len(errs) > maxErrorCount {
+		errs = append(errs[:maxErrorCount:maxErrorCount], fmt.Errorf("and %d more ranges", len(errs)-maxErrorCount))
+	}
+	return errors.Join(errs...)
 }
 
 func (l *loader) finish(err error) {

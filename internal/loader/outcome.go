@@ -105,6 +105,9 @@ func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 	default:
 		advice = fmt.Sprintf("restart the members, or pass --members-gone with --accept-rollback and an --archive that has "+
 			"the whole range in era %d, or with --discard-records", r.era)
+		if s.groupSize == 0 {
+			advice = "wait 5 minutes if the supervisor was just restored; otherwise " + advice
+		}
 	}
 	return "", fmt.Errorf("%w for range %s, where %s: %s", ErrNotPermitted, r.prefix, s, advice)
 }
@@ -114,7 +117,10 @@ func (l *loader) listArchivedRanges(prefix keyspace.Prefix) []archive.Range {
 	if l.Archive == nil {
 		return nil
 	}
-	return slices.DeleteFunc(l.Archive.ListRanges(prefix), func(archived archive.Range) bool { return !archived.IsSupplied() })
+	return slices.DeleteFunc(
+		l.Archive.ListRanges(prefix),
+		func(archived archive.Range) bool { return !archived.IsSupplied() },
+	)
 }
 
 // isArchived reports whether the archive has all of r in its era.

@@ -168,7 +168,7 @@ func (l *loader) listDefaultPrefixes(prefix keyspace.Prefix) (prefixes []keyspac
 	return prefixes
 }
 
-// joinRanges returns the shortest form of disjoint ranges in key order, since every process keeps the list of resets for ever.
+// joinRanges shortens ranges, which are disjoint and in key order. Every process keeps the list of resets for ever.
 func joinRanges(ranges []plannedRange) (joined []plannedRange) {
 	for _, r := range ranges {
 		for len(joined) > 0 && joined[len(joined)-1] == (plannedRange{r.prefix.Sibling(), r.era, r.isNewEra}) {

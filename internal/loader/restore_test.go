@@ -73,7 +73,7 @@ func TestWholeNetworkIsRestoredFromAnArchiveAndTheKeys(t *testing.T) {
 
 func TestRestoreNeedsOnlySomeDirectoriesOfAGroup(t *testing.T) {
 	slowtest.Skip(t)
-	for name, originalCount := range map[string]int{"a minority is copied": 0, "the other half is original": groupSize / 2} {
+	for name, originalCount := range map[string]int{"a minority": 0, "beside an original half": groupSize / 2} {
 		t.Run(name, func(t *testing.T) {
 			o := startOperator(t, groupSize, 0, shortenHeartbeat, shortenLease)
 			copies := o.Peers[groupSize-max(3, originalCount):]
@@ -90,7 +90,9 @@ func TestRestoreNeedsOnlySomeDirectoriesOfAGroup(t *testing.T) {
 
 func TestCopyOfANewSupervisorDirectoryGetsItsRing(t *testing.T) {
 	t.Parallel()
-	o := newOperator(cluster.New(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, Depth: 1, RootKey: cluster.RootKey.ID()}))
+	o := newOperator(
+		cluster.New(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, Depth: 1, RootKey: cluster.RootKey.ID()}),
+	)
 	o.RunFor(time.Second)
 	o.restoreSupervisorFromCopy()
 	o.AddPeers(groupSize)

@@ -77,11 +77,17 @@ func TestFailedWriteFromBeforeAResetReplacesNoLaterWrite(t *testing.T) {
 func TestSurvivorsNeedTheAssertionAndTheFence(t *testing.T) {
 	o := startOperator(t, 24, 0, shortenHeartbeat)
 	cluster.CrashPeers(o.listMembers(0)[minPromises:])
-	o.requireRefusal(loader.Request{Prefixes: wholeRing}, "4 of 10 members answer: restart the other members, or pass --members-gone")
+	o.requireRefusal(
+		loader.Request{Prefixes: wholeRing},
+		"4 of 10 members answer: restart the other members, or pass --members-gone",
+	)
 	var publishedAt time.Duration
 	o.runAtStep(loader.StepSeal, func() {
 		publishedAt = o.Now()
-		o.runAtStep(loader.StepOpen, func() { require.GreaterOrEqual(t, o.Now()-publishedAt, o.Parameters.Timing.GetFenceWait()) })
+		o.runAtStep(
+			loader.StepOpen,
+			func() { require.GreaterOrEqual(t, o.Now()-publishedAt, o.Parameters.Timing.GetFenceWait()) },
+		)
 	})
 	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, DiscardRecords: true}, loader.OutcomeSurvivors)
 	require.Nil(t, o.onEvent)
@@ -165,12 +171,16 @@ func TestMembersThatReturnBeforeTheOpeningPreventALoss(t *testing.T) {
 func TestRangeThatIsNotNamedLosesNothing(t *testing.T) {
 	o := startOperator(t, 24, 0, shortenHeartbeat)
 	cluster.CrashPeers(o.listMembers(0)[1:])
-	o.requireRefusal(loader.Request{Prefixes: lowerHalf, MembersGone: true, DiscardRecords: true}, "not among the named ranges [0*]")
+	o.requireRefusal(
+		loader.Request{Prefixes: lowerHalf, MembersGone: true, DiscardRecords: true},
+		"not among the named ranges [0*]",
+	)
 }
 
 func TestStalledRangeBeforeAResetIsAddedUnlessItWouldLoseWrites(t *testing.T) {
 	slowtest.Skip(t)
-	for survivorCount, expected := range map[int]loader.Outcome{minPromises: loader.OutcomeSurvivors, 1: loader.OutcomeStalled} {
+	outcomes := map[int]loader.Outcome{minPromises: loader.OutcomeSurvivors, 1: loader.OutcomeStalled}
+	for survivorCount, expected := range outcomes {
 		for _, step := range []loader.Step{loader.StepSurvey, loader.StepCommit} {
 			t.Run(fmt.Sprint(survivorCount, " while ", step), func(t *testing.T) {
 				o := startOperator(t, 120, 1, shortenHeartbeat)
@@ -187,13 +197,17 @@ func TestRangeServesWhileARestoredSupervisorCannotSample(t *testing.T) {
 	for name, prefixes := range map[string][]keyspace.Prefix{"half": lowerHalf, "whole ring": wholeRing} {
 		t.Run(name, func(t *testing.T) {
 			o := startOperator(t, 24, 1)
-			o.file.Bootstrap = []ring.Contact{{Address: o.Peers[0].Host.Address()}}
+			o.file.Bootstrap = []ring.Contact{
+				{Address: o.listMembers(0)[0].Host.Address()},
+				{Address: o.listMembers(1)[0].Host.Address()},
+			}
 			o.RestoreSupervisor(store.Snapshot{})
 			var signedAt time.Duration
 			o.runAtStep(loader.StepSign, func() { signedAt = o.Now() })
 			require.NoError(t, o.runReset(loader.Request{Prefixes: prefixes}))
 			require.Less(t, o.Now()-signedAt, 30*time.Second)
 			o.RequireAllSaved()
+			o.WriteAll()
 		})
 	}
 }

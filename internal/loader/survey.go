@@ -44,7 +44,11 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 	}
 	// The search supplies members, and its calls bring a replaced key of the supervisor.
 	l.Node.Router.Resolve(l.Prefixes[0].NextKey(), false, func(*ring.Proof, error) {
-		contacts := slices.Concat([]ring.Contact{l.Network.Supervisor}, l.Network.Bootstrap, l.Node.Router.SampleContacts(sampledPeerCount))
+		contacts := slices.Concat(
+			[]ring.Contact{l.Network.Supervisor},
+			l.Network.Bootstrap,
+			l.Node.Router.SampleContacts(sampledPeerCount),
+		)
 		lists, remainingCount := []*ring.ResetList{l.plan.resets}, len(contacts)
 		var supervisorErr error
 		for index, contact := range contacts {
@@ -124,15 +128,21 @@ func (l *loader) surveyRanges(known *ring.ResetList, added []keyspace.Prefix, on
 		var errs []error
 		for _, s := range polled {
 			planned, err := l.planRanges(known, s)
-			ranges, errs = append(ranges, planned...), append(errs, err)
+			ranges = append(ranges, planned...)
+			if err != nil {
+				errs = append(errs, err)
+			}
 		}
-		err := errors.Join(errs...)
-		if err != nil {
-			l.finish(err)
+		if len(errs) > 0 {
+			l.finish(joinErrors(errs))
 			return
 		}
 		l.waitUntilSupervisorIsReady(polled, func() {
-			l.addStalledRanges(known, removeCoveredRanges(ranges), func(extended []plannedRange, _ []Result) { onDone(extended) })
+			l.addStalledRanges(
+				known,
+				removeCoveredRanges(ranges),
+				func(extended []plannedRange, _ []Result) { onDone(extended) },
+			)
 		})
 	})
 }
@@ -157,26 +167,32 @@ func (l *loader) waitUntilSupervisorIsReady(polled []surveyed, onReady func()) {
 // pollGroups asks the members of each group that overlaps prefixes.
 func (l *loader) pollGroups(prefixes []keyspace.Prefix, onDone func([]surveyed)) {
 	var polled []surveyed
+	var gaps []keyspace.Prefix
 	visit := func(prefix keyspace.Prefix, route *ring.Proof, onVisited func([]keyspace.Prefix)) env.Cancel {
-		s := surveyed{prefix: prefix, route: route}
-		finish := func() {
+		if route == nil {
+			gaps = append(gaps, prefix)
+			return l.Env.After(0, func() { onVisited(nil) })
+		}
+		l.plan.addProofs([]*ring.Proof{route})
+		s := surveyed{prefix: route.Config().Prefix, route: route}
+		l.pollMembers(&s, func() {
 			polled = append(polled, s)
 			onVisited(nil)
-		}
-		if route == nil {
-			return l.Env.After(0, finish)
-		}
-		s.prefix = route.Config().Prefix
-		l.plan.addProofs([]*ring.Proof{route})
-		l.pollMembers(&s, finish)
+		})
 		return func() {}
 	}
-	l.client.Walk(keyspace.Union(prefixes), surveyWorkerCount, visit, func() { onDone(polled) })
+	l.client.Walk(keyspace.Union(prefixes), surveyWorkerCount, visit, func() {
+		for _, gap := range keyspace.Union(gaps) {
+			polled = append(polled, surveyed{prefix: gap})
+		}
+		onDone(polled)
+	})
 }
 
 func (l *loader) pollMembers(s *surveyed, onDone func()) {
 	config := s.route.Config()
-	remainingCount, probe, options := config.Size(), &message.VoteProbe{Ref: config.Ref}, rpc.CallOptions{Timeout: pollTimeout}
+	remainingCount := config.Size()
+	probe, options := &message.VoteProbe{Ref: config.Ref}, rpc.CallOptions{Timeout: pollTimeout}
 	for slot := range config.Members {
 		rpc.Call(l.Node.Transport, config.Contact(slot), probe, options, func(reply *message.VoteProbeReply, err error) {
 			if err == nil {
@@ -232,8 +248,8 @@ func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []planned
 	return ranges, err
 }
 
-// addStalledRanges adds each stalled range whose arbiter is among ranges or has been reset, since nobody could order its
-// recovery. It passes those that would lose writes to onDone as results.
+// addStalledRanges adds each stalled range whose arbiter is among ranges or has been reset, since nobody could
+// order its recovery. It passes those that would lose writes to onDone as results.
 func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, onDone func([]plannedRange, []Result)) {
 	var prefixes, preceding []keyspace.Prefix
 	for _, r := range ranges {

@@ -261,7 +261,9 @@ func (t *transfer) commitSources(deadline time.Duration) {
 		case found.level < t.supply.level && !isLastAttempt:
 			t.Env.After(retryInterval, func() { t.commitSources(deadline) })
 		case found.level < t.supply.level && !t.MembersGone:
-			t.finishWithError(fmt.Errorf("%w for range %s, where %s: %s; %s", ErrNotPermitted, t.prefix, found, membersGoneAdvice, sealedNote))
+			t.finishWithError(
+				fmt.Errorf("%w for range %s, where %s: %s; %s", ErrNotPermitted, t.prefix, found, membersGoneAdvice, sealedNote),
+			)
 		case found.level > t.supply.level && !t.isRepeated && !t.isNewEra:
 			t.isRepeated = true
 			t.sealSources()

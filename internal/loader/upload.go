@@ -48,7 +48,8 @@ func (t *transfer) startUpload(records []*record.Record, onLoaded func()) {
 		}
 	}
 	u.pending, t.recordCount = slices.DeleteFunc(records, u.isObsolete), 0
-	u.cancelRefresh = t.client.FollowRoute(t.prefix.FirstKey(), routeRefreshInterval, func(route *ring.Proof) { t.route = route })
+	setRoute := func(route *ring.Proof) { t.route = route }
+	u.cancelRefresh = t.client.FollowRoute(t.prefix.FirstKey(), routeRefreshInterval, setRoute)
 	u.sendBatches()
 }
 
@@ -118,7 +119,9 @@ func (u *upload) handleSavedBatch(recordCount int, duration time.Duration) {
 	} else if duration > 2*fastReplyTime {
 		u.window = max(1, u.window-recordCount/2)
 	}
-	u.runningCount, u.recordCount, u.progressAt = u.runningCount-recordCount, u.recordCount+uint64(recordCount), u.Env.Now()
+	u.runningCount -= recordCount
+	u.recordCount += uint64(recordCount)
+	u.progressAt = u.Env.Now()
 	u.progress.LoadedCount += recordCount
 	u.reportStep(StepLoad, u.prefix)
 	u.sendBatches()
