@@ -24,7 +24,9 @@ Members can disagree, for example behind split-horizon DNS. They then derive dif
 third serves again after the partition. With only the rule for epochs, the third case still fell to 4 slots in its recovery. A group of 16 with 9 survivors stays unavailable for 30 minutes, and has all records about 4 minutes after two new peers start (one run timed).
 
 **We missed merges.** Campaign seed 2500 merged a half of 5 members with a full one of 7, and the result had the 5. A half now takes part only if its sibling has its own minimum size, which once true stays true,
-and the supervisor orders no other merge (`TestFullGroupDoesNotMergeWithASmallerOne`). One case remains, by reading: a lower half that becomes full after a small upper half has yielded, if that upper half then recovers the merge.
+and the supervisor orders no other merge (`TestFullGroupDoesNotMergeWithASmallerOne`).
+In seed 3200, a group of 5 was recovered with 5 members although its decided successor had 10. Such a plan now grows too, as far as its list has candidates. Without those it stays smaller, since it needs
+a majority of the smaller configuration anyway. That seed and 60 seeds of growing rings pass; there is no scripted test.
 
 **Limits.** Vacancies are still filled from the peers that the supervisor reaches, so a side on which a third of the candidates collude can still weaken a group, as it can in a larger network.
 The campaign's addresses are on loopback, so it sets the minimum itself, on half of its seeds.

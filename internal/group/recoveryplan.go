@@ -189,6 +189,11 @@ func (m *membership) draftRecovery() (next *ring.Config, maySign bool) {
 func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment {
 	list := m.findList()
 	filled := fillVacancies(m.config, list, proposal, ring.MaxGroupSize)
+	// A successor that has reached the minimum size may have served already.
+	needsMoreSlots := func(v *view) bool { return m.network.GetMinSuccessorSize(v.config) > m.config.Size() }
+	if list != nil && slices.ContainsFunc(m.listRecoveryPredecessors(), needsMoreSlots) {
+		filled.grow(m.config)
+	}
 	// A single group need not wait for a list that lets it shrink.
 	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
 	if mayShrink && filled.unfilled.Count() > m.config.FaultLimit() {
