@@ -51,3 +51,21 @@ Simulated: 128 peers on home links, 1,000-byte values, about 460 puts for each o
 
 The fair queue delays small requests least, so forwarders admitted prepares several times faster than their records could follow.
 Probes of 200 writes to a silent range filled the client's uplink, and 32 of 201 writes to another range timed out. They now back off with the wait for the uplink, and none does.
+
+## Open: lookups in a saturated group
+
+In `saturated_uplinks.toml`, the worst 20 s served 11 to 20% of the lookups before promises, and serve 0 to 2% with them (simulated, five seeds each). A put used to begin with a read, so few got as far as a
+broadcast. Now every put starts one, and the promises that reach only some members multiply the traffic of anti-entropy by 6 to 11. None of these restored it, on seeds 1 and 2:
+
+| Change | Lookups in the worst 20 s | Writes saved |
+|---|--:|--:|
+| Before promises | 11%, 18% | 6%, 4% |
+| None | 1.9%, 0.3% | 3%, 2% |
+| Forwarders admit prepares in the class of reads | 0%, 0% | 6%, 5% |
+| No prepare gains priority, and each waits for the queue of reads | 4.8%, 0.4% | 3%, 3% |
+| No accelerated repair | 2.6%, 0.1% | 4%, 2% |
+| Prepares go directly to a reachable quorum, with the admission and backoff of reads | 4.2%, 1.9% | 9%, 8% |
+| The same, at the level that is refused first | 17%, 0.1% | 0%, 0% |
+| Direct prepares, and no accelerated repair | 6.2%, 8.2% | 11%, 11% |
+
+The second seed collapses even if no write is saved, so scattered promises probably also delay the handoff that replaces dead members. That was not traced.
