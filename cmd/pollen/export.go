@@ -104,7 +104,7 @@ func (c *exportCommand) exportDirectories(ctx context.Context, networkID [32]byt
 			return daemon.InspectDirectory(directory, networkID, read)
 		})
 	}
-	err := export.ExportStores(ctx, networkID, stores, c.Range, output)
+	err := export.MergeStores(ctx, networkID, stores, c.Range, output)
 	return addHint(err, daemon.ErrLocked, "stop that daemon, or name no directory to export from the running network")
 }
 

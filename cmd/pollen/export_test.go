@@ -51,7 +51,7 @@ func readArchivedValues(t *testing.T, networkFile, path string) map[string]strin
 func describeFiles(t *testing.T, directory string) (descriptions []string) {
 	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		content, _ := os.ReadFile(path)
-		descriptions = append(descriptions, fmt.Sprint(path, info.ModTime(), content))
+		descriptions = append(descriptions, fmt.Sprint(path, info.ModTime(), string(content)))
 		return err
 	}))
 	return descriptions

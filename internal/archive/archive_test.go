@@ -76,7 +76,7 @@ func readArchive(data []byte, prefix keyspace.Prefix) (records []*record.Record,
 
 func listVersions(records []*record.Record) (versions []string) {
 	for _, r := range records {
-		versions = append(versions, fmt.Sprint(r.Key(), r.Version(), r.Pruned, r.Value))
+		versions = append(versions, fmt.Sprint(r.Key(), r.Version(), r.Pruned, string(r.Value)))
 	}
 	return slices.Sorted(slices.Values(versions))
 }
@@ -100,7 +100,7 @@ func TestCursorReturnsTheRecordsOfAnyPrefix(t *testing.T) {
 
 func TestEveryTruncationIsReported(t *testing.T) {
 	data := encodeArchive(t, signRecords(t, 2), lower, upper)
-	for size := range len(data) {
+	for size := range data {
 		_, err := readArchive(data[:size], keyspace.Prefix{})
 		require.ErrorIs(t, err, archive.ErrTruncated, "size %d", size)
 	}

@@ -47,9 +47,9 @@ type versionedRecord struct {
 	version record.Version
 }
 
-// ExportStores passes disjoint ranges that cover prefixes to output. Each has the newest version of every key that any
+// MergeStores passes disjoint ranges that cover prefixes to output. Each has the newest version of every key that any
 // of stores holds, and counts the members of its newest group to which one of them belonged.
-func ExportStores(
+func MergeStores(
 	ctx context.Context,
 	networkID [32]byte,
 	stores []StoppedStore,
