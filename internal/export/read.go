@@ -14,6 +14,9 @@ import (
 const (
 	// stallTimeout is the time without a new record or a further merged member that ends a stage.
 	stallTimeout = 20 * time.Second
+	// remainderTimeout is the time for which new records count as progress once Config.MinPromises members are merged.
+	// A colluder can sign records without end, and honest members then have few left to supply.
+	remainderTimeout = 5 * time.Minute
 	// spareTimeout is the time that the members beyond a quorum get.
 	spareTimeout       = time.Second
 	stageCheckInterval = 500 * time.Millisecond
@@ -44,6 +47,8 @@ type read struct {
 	stage     stage
 	// merged is the largest set of members of the source that a stage has merged.
 	merged ring.Slots
+	// belowMinimumAt is the latest check at which merged had fewer than Config.MinPromises members.
+	belowMinimumAt time.Duration
 	// digest is that of the records at the latest check, and progressAt the time of the latest progress.
 	digest                   store.Digest
 	progressAt               time.Duration
@@ -54,6 +59,7 @@ type read struct {
 // source. Unless it is cancelled, onDone receives the members of the last source of which it holds every record.
 func (c *Collection) Read(getSource func() Source, onDone func(merged ring.Slots)) env.Cancel {
 	r := &read{Collection: c, getSource: getSource, onDone: onDone}
+	r.belowMinimumAt = c.client.env.Now()
 	c.source, r.cancelCheck = getSource(), env.Repeat(c.client.env, stageCheckInterval, r.checkStage)
 	if c.source.Slots.Count() < minCopySourceCount {
 		r.startStage(stageMergeQuorum)
@@ -112,7 +118,10 @@ func (r *read) recordMerged(merged ring.Slots) {
 
 func (r *read) checkStage() {
 	now, digest, source := r.client.env.Now(), r.sync.Store.Digest(r.prefix), r.getSource()
-	if digest != r.digest {
+	if r.merged.Count() < r.source.Config.MinPromises() {
+		r.belowMinimumAt = now
+	}
+	if digest != r.digest && now-r.belowMinimumAt < remainderTimeout {
 		r.digest, r.progressAt = digest, now
 	}
 	switch {
