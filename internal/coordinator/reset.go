@@ -147,17 +147,19 @@ func (s *Supervisor) draftFirstConfig(prefix keyspace.Prefix, drawn sample) (*ri
 	config.Origin, config.Era, config.Epoch = ring.OriginReset, era, 1
 	config.Generation = s.network.Resets.FindLatest(prefix).GetFirstGeneration()
 	config.SetLoading(true)
-	// A ring of one group follows its population. Any other group is as large as its predecessor, or as one of genesis.
-	minSize := s.network.GenesisPeers
+	// A ring of one group shrinks as far as in a handoff. Any other group is as large as its predecessor, or as one of
+	// genesis.
+	minSize, minSuccessorSize := s.network.GenesisPeers, 1
 	for _, known := range s.listKnownConfigs(prefix) {
 		config.Epoch, minSize = max(config.Epoch, known.Epoch+1), max(minSize, known.Size())
+		minSuccessorSize = max(minSuccessorSize, s.network.GetMinSuccessorSize(known))
 		if extraCount := int(known.Prefix.Length) - int(prefix.Length); extraCount >= 0 {
 			// The group can merge with its sibling only if it has the same splits.
 			config.SplitEpochs = known.SplitEpochs[:max(0, len(known.SplitEpochs)-extraCount)]
 		}
 	}
 	if minSize = min(minSize, s.network.GroupSize); prefix.Length == 0 {
-		minSize = 1
+		minSize = minSuccessorSize
 	}
 	if config.Size() < minSize {
 		return nil, fmt.Errorf("%w: %d answered, and the group of %s needs %d", ErrTooFewPeers, config.Size(), prefix, minSize)

@@ -137,14 +137,19 @@ func (p *plan) listProofs(prefix keyspace.Prefix) (proofs []*ring.Proof) {
 	return proofs
 }
 
+// partitionByNewest cuts prefix at the borders of the newest old configurations.
+func (p *plan) partitionByNewest(prefix keyspace.Prefix) []ring.Part {
+	var configs []*ring.Config
+	for _, proof := range p.listProofs(prefix) {
+		configs = append(configs, proof.Config())
+	}
+	return ring.PartitionByNewest(prefix, configs)
+}
+
 // partitionRanges gives the new groups the prefixes of the old ones, or else those of the archive.
 func (l *loader) partitionRanges() (groups []plannedRange) {
 	for _, r := range l.plan.ranges {
-		var configs []*ring.Config
-		for _, proof := range l.plan.listProofs(r.prefix) {
-			configs = append(configs, proof.Config())
-		}
-		for _, part := range ring.PartitionByNewest(r.prefix, configs) {
+		for _, part := range l.plan.partitionByNewest(r.prefix) {
 			prefixes := []keyspace.Prefix{part.Prefix}
 			if part.Config == nil {
 				prefixes = keyspace.Partition(part.Prefix, l.listDefaultPrefixes(part.Prefix))

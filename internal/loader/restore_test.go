@@ -107,3 +107,24 @@ func TestCopyOfANewSupervisorDirectoryGetsItsRing(t *testing.T) {
 	o.WriteAll()
 	o.requireRefusal(request, "the network has a ring")
 }
+
+// The peer names a group that two merges have replaced, and no member of the merged group is left to prove that.
+func TestRestoreEndsAlthoughAReturningPeerNamesAMuchNarrowerGroup(t *testing.T) {
+	o := startOperator(t, 2*groupSize, 2, shortenHeartbeat)
+	returning := o.listMembers(0)[:1]
+	cluster.CrashPeers(returning)
+	o.RunFor(time.Minute)
+	for _, groupCount := range []int{2, 1} {
+		o.OrderMerges(o.WaitUntilHealthy(time.Minute))
+		o.WaitUntilHealthy(5*time.Minute, cluster.HasGroupCount(groupCount))
+	}
+	o.RunFor(time.Minute)
+	request := loader.Request{Prefixes: wholeRing, Archive: o.exportNetwork(), MembersGone: true, AcceptRollback: true}
+	cluster.CrashPeers(o.Peers)
+	o.AddPeers(groupSize)
+	o.RunFor(2 * time.Minute)
+	o.runAtStep(loader.StepSeal, func() { o.RestartPeers(returning) })
+	o.requireReset(request, loader.OutcomeRollback)
+	require.Len(t, o.file.Resets.Resets, 1)
+	o.RequireAllSaved()
+}

@@ -272,3 +272,33 @@ func runBriefReturn(t *testing.T, returnOffset, runTime time.Duration) {
 		o.RequireAllSaved()
 	}
 }
+
+// The command runs on the supervisor's machine, whose uplink fails for longer than the wait for missing members.
+func TestOutageOfTheOperatorsLinkDiscardsNoRecord(t *testing.T) {
+	o := startOperator(t, 24, 1, shortenHeartbeat)
+	peerAddresses := cluster.CollectAddresses(o.Peers)
+	o.runAtStep(loader.StepSeal, func() {
+		o.DropPackets(func(from, to netip.AddrPort) bool { return peerAddresses[from] != peerAddresses[to] })
+		o.SupervisorHost.After(2*o.Parameters.Timing.GetFenceWait(), o.EndPartition)
+	})
+	request := loader.Request{Prefixes: wholeRing, MembersGone: true, DiscardRecords: true}
+	o.requireReset(request, loader.OutcomeComplete, loader.OutcomeComplete)
+	o.RequireAllSaved()
+}
+
+func TestResetOfTheOnlyGroupKeepsMinGroupSize(t *testing.T) {
+	options := cluster.Options{PeerCount: groupSize, GroupSize: groupSize, RootKey: cluster.RootKey.ID()}
+	o := newOperator(cluster.New(t, options))
+	o.Parameters.MinGroupSize, o.file.MinGroupSize = groupSize, groupSize
+	o.RunFor(time.Second)
+	o.RestartSupervisor()
+	o.AddPeers(groupSize)
+	o.WaitUntilHealthy(20 * time.Minute)
+	isolated := cluster.CollectAddresses(o.Peers[1:])
+	o.runAtStep(loader.StepSample, func() {
+		o.DropPackets(func(from, to netip.AddrPort) bool { return isolated[from] != isolated[to] })
+		o.SupervisorHost.After(10*time.Second, o.EndPartition)
+	})
+	o.requireReset(loader.Request{Prefixes: wholeRing}, loader.OutcomeComplete)
+	require.Equal(t, groupSize, o.Supervisor.Proofs()[0].Config().Size())
+}

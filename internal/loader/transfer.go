@@ -44,13 +44,11 @@ type transfer struct {
 func (l *loader) startTransfer(r plannedRange, onDone func()) {
 	t := &transfer{loader: l, plannedRange: r, onDone: onDone, collection: l.client.NewCollection(r.prefix)}
 	t.suppliers = map[ring.Ref]ring.Slots{}
-	if !r.isNewEra {
-		t.deadline = t.computeDeadline()
-	}
+	t.deadline = t.computeDeadline()
 	if l.isResumed {
 		l.Node.Router.Resolve(r.prefix.FirstKey(), true, func(route *ring.Proof, _ error) { t.resume(route) })
 	} else {
-		t.sealSources()
+		t.sealSources(r.isNewEra)
 	}
 }
 
@@ -71,7 +69,7 @@ func (t *transfer) resume(route *ring.Proof) {
 	case route != nil && route.Config().ResetNumber() == t.plan.getNumber() && !route.Config().IsLoading():
 		t.finishWithError(fmt.Errorf("%w: range %s is open", ErrInvalidState, t.prefix))
 	default:
-		t.sealSources()
+		t.sealSources(t.isNewEra)
 	}
 }
 
@@ -89,9 +87,8 @@ func (t *transfer) codeOpening(c *wire.Codec) {
 }
 
 // sealSources begins an attempt to read the range. The last one begins after the deadline, unless one has a quorum.
-func (t *transfer) sealSources() {
+func (t *transfer) sealSources(isLastAttempt bool) {
 	t.reportStep(StepSeal, t.prefix)
-	isLastAttempt := t.Env.Now() >= t.deadline
 	t.driver.Seal(t.prefix, t.plan.listProofs(t.prefix), func(sources reset.Sources) {
 		t.sources = sources
 		t.plan.addProofs(sources.Proofs)
@@ -102,11 +99,13 @@ func (t *transfer) sealSources() {
 // reviewSources starts the export, unless the sources show that the plan needs another range or era.
 func (t *transfer) reviewSources(isLastAttempt bool) {
 	required, err := plannedRange{prefix: t.sources.RequiredPrefix, era: t.era}, t.driver.CheckCurrent(t.prefix)
-	hasManyGroups := false
 	for _, source := range t.sources.Groups {
 		required.era = max(required.era, source.Config.Era)
-		hasManyGroups = hasManyGroups || source.Config.Prefix.Length > t.prefix.Length+1
 	}
+	// Only the newest configurations count, as in the next round. An outdated one would otherwise end every round.
+	hasManyGroups := slices.ContainsFunc(t.plan.partitionByNewest(t.prefix), func(part ring.Part) bool {
+		return part.Prefix.Length > t.prefix.Length+1
+	})
 	switch {
 	case err != nil:
 		t.finishWithError(err)
@@ -125,10 +124,35 @@ func (t *transfer) reviewSources(isLastAttempt bool) {
 func (t *transfer) waitForMembers() {
 	t.reportStep(StepWait, t.prefix)
 	t.Env.After(retryInterval, func() {
-		t.driver.Publish(t.prefix, func(sealed []*ring.Proof, _ error) {
-			t.plan.addProofs(sealed)
-			t.sealSources()
-		})
+		isLastAttempt := t.Env.Now() >= t.deadline
+		startAttempt := func() {
+			t.driver.Publish(t.prefix, func(sealed []*ring.Proof, _ error) {
+				t.plan.addProofs(sealed)
+				t.sealSources(isLastAttempt)
+			})
+		}
+		if isLastAttempt && t.MembersGone {
+			t.waitUntilPeersAreReachable(startAttempt)
+		} else {
+			startAttempt()
+		}
+	})
+}
+
+// waitUntilPeersAreReachable keeps an outage of the loader's or the supervisor's link from passing for the loss of the
+// members. A sample shows that both links work. The supervisor refuses one after an earlier run has started its draft.
+func (t *transfer) waitUntilPeersAreReachable(onReachable func()) {
+	hasDraft, _ := readState(t.Workspace, t.buildStateName("draft"), new(ring.Config))
+	if hasDraft {
+		onReachable()
+		return
+	}
+	t.requestDraft(func(_ *ring.Config, err error) {
+		if err != nil {
+			t.finishWithError(err)
+			return
+		}
+		onReachable()
 	})
 }
 
@@ -202,17 +226,22 @@ func (t *transfer) sampleGroup() {
 		t.startGroup(saved, err)
 		return
 	}
+	t.requestDraft(func(draft *ring.Config, err error) {
+		if err == nil {
+			err = writeState(t.Workspace, name, draft)
+		}
+		t.startGroup(draft, err)
+	})
+}
+
+func (t *transfer) requestDraft(onDone func(*ring.Config, error)) {
+	var sampled *ring.Config
 	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
 		t.driver.SampleGroup(t.prefix, func(draft *ring.Config, err error) {
-			saved = draft
+			sampled = draft
 			onResult(err)
 		})
-	}, func(err error) {
-		if err == nil {
-			err = writeState(t.Workspace, name, saved)
-		}
-		t.startGroup(saved, err)
-	})
+	}, func(err error) { onDone(sampled, err) })
 }
 
 func (t *transfer) startGroup(draft *ring.Config, err error) {
@@ -266,7 +295,7 @@ func (t *transfer) commitSources(deadline time.Duration) {
 			)
 		case found.level > t.supply.level && !t.isRepeated && !t.isNewEra:
 			t.isRepeated = true
-			t.sealSources()
+			t.sealSources(true)
 		default:
 			t.saveOpening()
 		}
