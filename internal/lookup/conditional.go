@@ -20,7 +20,8 @@ import (
 const (
 	// A write that yields waits for one to 1 + maxBackoffFactor times the duration of a round.
 	firstBackoffFactor, maxBackoffFactor = 2, 8
-	// After maxYieldCount unconditional writes of other devices, a conditional one stops yielding, or they could starve it.
+	// A conditional write stops yielding after maxYieldCount unconditional writes, or fences that change no record. Other
+	// devices could starve it with the former, and one faulty member by replaying each fence that the others have refused.
 	maxYieldCount = 3
 	// It then steps firstForcedStep, a second of clock, ahead of them, and twice as far after each failure.
 	firstForcedStep, maxForcedStep = 1 << 18, 1 << 24
@@ -28,9 +29,9 @@ const (
 
 // conflictState is the progress of a conditional write among other writes.
 type conflictState struct {
-	// highest is the version that the previous attempt has found.
-	highest record.Version
-	// retryCount counts the failed attempts, and yieldCount those after which the highest version was a new unconditional one.
+	// highest and base are the versions that the previous attempt has found.
+	highest, base record.Version
+	// retryCount counts the failed attempts, and yieldCount those that maxYieldCount limits.
 	retryCount, yieldCount int
 	startedAt              time.Duration
 }
@@ -51,11 +52,11 @@ func (w *keyWrite) readBase() {
 		}
 	}
 	w.conflicts.startedAt = c.env.Now()
-	cancelRead := c.readQuorum(w.queue.key, GetOptions{Timeout: c.getRemainingTime(w.deadline)}, func(seen observation) {
-		if base = seen.GetResult; seen.Err == nil {
-			seen.Err = w.last.options.Condition(base)
+	cancelRead := c.Get(w.queue.key, GetOptions{Timeout: c.getRemainingTime(w.deadline)}, func(found GetResult) {
+		if base = found; found.Err == nil {
+			found.Err = w.last.options.Condition(base)
 		}
-		finishRead(seen.Err)
+		finishRead(found.Err)
 	})
 	call := c.readHighest(w.queue.key, w.deadline, func(found *record.Record, err error) {
 		highest = found
@@ -75,11 +76,13 @@ func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
 		highest = base.Record
 	}
 	seen := getVersion(highest)
-	isNew, isFence := seen != state.highest, highest != nil && highest.Role == record.RoleFence
-	if state.highest, w.highestSequence = seen, seen.Sequence; isNew && !isFence && state.retryCount > 0 {
+	isNew := seen != state.highest
+	areFencesSucceeding := highest != nil && highest.Role == record.RoleFence && baseVersion != state.base
+	state.highest, state.base, w.highestSequence = seen, baseVersion, seen.Sequence
+	if isNew && !areFencesSucceeding && state.retryCount > 0 {
 		state.yieldCount++
 	}
-	yields, extraStep := isFence || state.yieldCount < maxYieldCount, uint64(0)
+	yields, extraStep := areFencesSucceeding || state.yieldCount < maxYieldCount, uint64(0)
 	if !yields {
 		extraStep = min(uint64(firstForcedStep)<<min(state.yieldCount-maxYieldCount, 8), maxForcedStep)
 	}
@@ -106,6 +109,8 @@ func (w *keyWrite) isOutranked(base, highest *record.Record) bool {
 
 func (w *keyWrite) handleFence(result roundResult) {
 	newer := result.base
+	// Few members may hold it. Later reads must still return it, or each attempt would begin with the older base.
+	w.client.cache.remember(observation{GetResult: GetResult{Record: newer}})
 	switch {
 	case errors.Is(result.err, errContested) || errors.Is(result.err, errEarlierEra) && w.last.owner != nil:
 		w.backOff()
@@ -117,8 +122,8 @@ func (w *keyWrite) handleFence(result roundResult) {
 		w.readBase()
 	case newer == nil:
 		w.send()
-	case newer.ExpiresAt != 0 && result.time.time.IsZero() || newer.Pruned && isLiveAt(newer, result.time.median.Time):
-		// The condition needs the state of the newer base, and its value.
+	case newer.ExpiresAt != 0 && result.time.time.IsZero():
+		// The condition needs to know whether the newer base has expired.
 		w.backOff()
 	default:
 		isExpired := newer.ExpiresAt != 0 && !isLiveAt(newer, result.time.median.Time)

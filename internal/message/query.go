@@ -213,9 +213,10 @@ func (m *Write) FindContested(rival *record.Record) int {
 }
 
 // IsNewerBase reports whether m is a fence, and r, which need not be verified yet, a record between Base and that fence.
+// A pruned one does not count: it gives a condition no value, and anyone can prune a record that has not expired.
 func (m *Write) IsNewerBase(r *record.Record) bool {
 	own := m.Records[0]
-	return own.Role == record.RoleFence && r.Role == record.RoleRecord && r.Key() == own.NameKey() &&
+	return own.Role == record.RoleFence && r.Role == record.RoleRecord && !r.Pruned && r.Key() == own.NameKey() &&
 		r.Sequence < own.Sequence && r.Version().Compare(m.Base) > 0
 }
 
