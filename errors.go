@@ -32,8 +32,8 @@ var (
 	// ErrVersionLost accompanies ErrUnavailable if the network has only older versions than one that this client
 	// has returned, whose write was not saved. Reads and watches continue once the owner has written again.
 	ErrVersionLost = lookup.ErrVersionLost
-	// ErrSuperseded means that the network holds a newer version than the record to publish, or
-	// with ErrOutcomeUnknown, one that competes with it.
+	// ErrSuperseded means that another write, which may have failed, has begun with a sequence as high as that of the
+	// record to publish. If an earlier call has sent that record, it can still be the latest version.
 	ErrSuperseded = lookup.ErrSuperseded
 	// ErrPreconditionFailed means that an option such as [IfVersion] has refused a write, which has no effect.
 	ErrPreconditionFailed = errors.New("precondition failed")

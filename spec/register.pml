@@ -14,6 +14,7 @@
  * REPEAT     lets a writer start any round again, as the parts of a split batch do, and publish its record again later.
  * LIFETIME   lets a put sign again after a successful prepare, to correct its expiry.
  * COALESCE   lets a put succeed for an earlier one too, whose record has the sequence below and is never sent.
+ * STRICT     publishes each conditional record without if_newer=succeed, so that the tie property applies to it.
  * IDENTICAL  gives the conditional records of all writers one hash. Their fences differ by the writer's salt.
  *
  * Checked:
@@ -43,6 +44,11 @@
 #define CALLS 15
 #endif
 #define FIRST_SEQUENCE_OF_RESET 3
+#ifdef STRICT
+#define IS_PUBLISHED (call == PUBLISH || call == CONDITIONAL)
+#else
+#define IS_PUBLISHED (call == PUBLISH)
+#endif
 
 #define HONEST_COUNT 3
 #ifdef WEAK_SMALL_QUORUM
@@ -367,8 +373,10 @@ write:	atomic {
 		record[m] = MAX(record[m], version);
 		drop_covered();
 		if
-#ifndef WEAK_PUBLISH_BELOW_PROMISE
+#if defined(WEAK_CONDITIONAL_BELOW_PROMISE)
 		:: call == PUBLISH -> is_refused = is_refused || TOP(m) != version
+#elif !defined(WEAK_PUBLISH_BELOW_PROMISE)
+		:: IS_PUBLISHED -> is_refused = is_refused || TOP(m) != version
 #endif
 #ifdef WEAK_PUT_IGNORES_FENCE
 		:: call == PUT
@@ -411,7 +419,7 @@ succeed:	assert(call != CONDITIONAL || !HAS(saved, version)); /* condition */
 		saved = saved | 1 << version; highest_saved = MAX(highest_saved, version);
 		assert((skipped & saved) == 0); /* condition */
 		if
-		:: call == PUBLISH && !HAS(published, version) ->
+		:: IS_PUBLISHED && !HAS(published, version) ->
 			assert(!HAS(published_sequences, SEQUENCE(version))); /* tie */
 			published = published | 1 << version;
 			published_sequences = published_sequences | 1 << SEQUENCE(version)

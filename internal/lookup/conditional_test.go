@@ -318,3 +318,21 @@ func TestNameThatIsAheadCanBeDeletedInAFullRange(t *testing.T) {
 		require.NoError(t, runPut(c, writer, record.Record{Name: stored.Name, Kind: record.KindTombstone}, options).err)
 	}
 }
+
+// The unconditional record is prepared between the fence and the record of the other.
+func TestConditionalAndUnconditionalPublicationOfOneSequenceAreNotBothSaved(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	first, second := c.AddReader(proof), c.AddReader(proof)
+	delayRecords(members, map[*static.Peer]time.Duration{first: 2 * time.Second})
+	records := []*record.Record{c.SignValue("list", 1), c.Sign(record.Record{Name: "list", Sequence: 1})}
+	slices.SortFunc(records, compareVersions)
+	var otherErr error
+	second.After(time.Second, func() { second.Client.Write(records[1:], lookup.WriteOptions{}, func(err error) { otherErr = err }) })
+	err := writeWith(c, first, requireVersion(nil), records[0])
+	require.NoError(t, otherErr)
+	c.RequireRecord(c.AddReader(proof), records[1])
+	require.ErrorIs(t, err, lookup.ErrSuperseded)
+	require.ErrorIs(t, err, lookup.ErrOutcomeUnknown)
+}

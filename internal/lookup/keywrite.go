@@ -217,7 +217,9 @@ func (w *keyWrite) send() {
 		w.queue.failLast(err)
 		return
 	}
-	terms := message.WriteTerms{AllowsNewer: true, NeedsTime: options.RequiresLive && w.signed.ExpiresAt != 0}
+	// Of two records that applications have given one sequence, only one may be saved, with a condition or without.
+	allowsNewer := w.last.owner != nil || options.AllowsNewer
+	terms := message.WriteTerms{AllowsNewer: allowsNewer, NeedsTime: options.RequiresLive && w.signed.ExpiresAt != 0}
 	r := &round{client: c, write: message.Write{Records: []*record.Record{w.signed}, WriteTerms: terms}}
 	if options.RequiresLive {
 		r.liveTime = w.time
@@ -228,7 +230,7 @@ func (w *keyWrite) send() {
 	}
 	r.onDone = func(result roundResult) {
 		if result.err != nil {
-			w.queue.finishWrite(result.explainError(w.signed, true, true))
+			w.queue.finishWrite(result.explainError(w.signed, allowsNewer, true))
 			return
 		}
 		c.rememberSaved(w.signed)
