@@ -80,7 +80,7 @@ func TestOneWayPartitionLeavesTheRangeToTheMajority(t *testing.T) {
 // reports every honest candidate as failed.
 func TestRelayedReportsOfAnotherSideSkipNoCandidate(t *testing.T) {
 	slowtest.Skip(t)
-	n := startNetwork(t, 96, 24, 0, cluster.DisableResizes)
+	n := startNetwork(t, 96, 24, 0, cluster.DisableResizes, cluster.DisableRotation)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]
 	members, spares := n.ListMembers(stalled), n.ListSparePeers(stalled)
