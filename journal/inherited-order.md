@@ -11,3 +11,5 @@
 **Test.** `TestRecoveryOfAnArbiterKeepsItsLatestOrder`.
 
 **Cost.** None.
+
+That rule had a gap, and [was replaced](forgotten-orders.md).

@@ -65,10 +65,19 @@ func (m *membership) hasSignedOrder() bool {
 	return m.findLockedOrder() != nil && m.agreement.GetState().Precommit.Round > 0
 }
 
-// refusesForOrder reports whether the member has signed an order, and the recovery successor lacks the latest one.
+// refusesForOrder reports whether the recovery successor lacks an order that the member may have certified: by signing
+// it, or by being ready in a recovery that has taken it from a lock. The signers of successor may know of neither.
+// spec/order_inheritance.pml checks that.
 func (m *membership) refusesForOrder(successor *view) bool {
-	holdsFirstKey := func(v *view) bool { return v.config.Prefix.Contains(m.config.Prefix.FirstKey()) }
-	return m.hasSignedOrder() && !successor.config.Order.Equal(findSource(successor.predecessors, holdsFirstKey).findLatestOrder())
+	firstKey, order := m.config.Prefix.FirstKey(), successor.config.Order
+	source := findSource(successor.predecessors, func(v *view) bool { return v.config.Prefix.Contains(firstKey) })
+	if order.Equal(source.findLatestOrder()) {
+		return false
+	}
+	// The orderer of a plan for both halves checks the Order of the upper one.
+	inheritsOrder := successor.config.Prefix.FirstKey() == firstKey
+	isReady := m.config.Origin == ring.OriginRecovery && m.state.Has(lifecycle.TookOver)
+	return m.hasSignedOrder() || isReady && inheritsOrder && !order.Equal(source.config.Order)
 }
 
 // findLatestOrder returns the order that a recovery inherits from v.

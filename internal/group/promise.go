@@ -67,7 +67,7 @@ func (m *membership) isOutdatedOrder(successor *view) bool {
 // mayPromise reports whether successor also replaces every configuration that the member may
 // have helped to take over: decided successors, and the recovery that it promised to before.
 func (m *membership) mayPromise(successor *view) bool {
-	if m.promised == nil && m.isOutdatedOrder(successor) || m.refusesForOrder(successor) {
+	if m.promised == nil && m.isOutdatedOrder(successor) || m.refusesForOrder(successor) || m.lacksOmittedState(successor) {
 		return false
 	}
 	viable := m.listRecoveryPredecessors()
@@ -109,7 +109,7 @@ func (m *membership) listUnprovenRecoveries() []*view {
 // advanceRecovery publishes the promise, and proves a successor once enough have promised.
 func (m *membership) advanceRecovery() {
 	if m.config.Origin == ring.OriginRecovery && m.ordered != nil && m.ordered != m.promised && !m.isVoid(m.ordered) && m.mayPromise(m.ordered) {
-		// A later lock can have ended the refusal.
+		// A later lock or the end of the takeover can have ended the refusal.
 		m.promise(m.ordered)
 	}
 	if m.promised != nil {

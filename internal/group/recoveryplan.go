@@ -61,6 +61,12 @@ func (v *view) holdsPredecessorState() bool {
 		v.pool.ListSigners(v.buildReadyClaim()).Count() >= v.order.Threshold(v.config)
 }
 
+// lacksOmittedState reports whether the member has not taken over from the recoveries that successor leaves out. It
+// may then lack their records, and the proof that shows its Order to be the latest.
+func (m *membership) lacksOmittedState(successor *view) bool {
+	return !m.state.Has(lifecycle.TookOver) && m.standsForOmitted(successor)
+}
+
 // standsForOmitted reports whether successor relies on the proven recovery v for earlier recoveries that it leaves out.
 // Only ready members of v are its sources then. See spec/recovery_chain.pml.
 func (v *view) standsForOmitted(successor *view) bool {
@@ -203,21 +209,21 @@ func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment
 	return filled
 }
 
-// findSource returns the newest configuration in chain, which is in ascending order, for which holdsKey is true. A recovery
-// inherits its Order and its Orderer from such a one. An unproven recovery of predecessors in chain has only copied theirs,
-// possibly before one of them decided others. Without any, the result is an empty configuration.
+// findSource returns the newest configuration in chain, which is in ascending order, for which holdsKey is true. A
+// recovery inherits its Order and its Orderer from such a one. An unproven recovery has only copied those, possibly
+// before a lower configuration in chain decided others, so it comes last. Without any, the configuration is empty.
 func findSource(chain []*view, holdsKey func(*view) bool) *view {
-	isUnknown := func(hash ring.Hash) bool {
-		return !slices.ContainsFunc(chain, func(v *view) bool { return v.hash == hash })
-	}
-	source := &view{config: new(ring.Config)}
+	source, copied := (*view)(nil), &view{config: new(ring.Config)}
 	for _, v := range chain {
-		isCopy := v.config.Origin == ring.OriginRecovery && v.proof == nil && !slices.ContainsFunc(v.config.Predecessors, isUnknown)
-		if holdsKey(v) && !isCopy {
+		switch {
+		case !holdsKey(v):
+		case v.config.Origin == ring.OriginRecovery && v.proof == nil:
+			copied = v
+		default:
 			source = v
 		}
 	}
-	return source
+	return cmp.Or(source, copied)
 }
 
 // inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may

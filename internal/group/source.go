@@ -42,8 +42,7 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 	}
 	if isTakeover(scope) {
 		v := g.views[successor]
-		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v ||
-			!m.state.Has(lifecycle.TookOver) && m.standsForOmitted(v) {
+		if !slices.Contains(m.served, v) || m.promised != nil && m.promised != v || m.lacksOmittedState(v) {
 			return statesync.SourceRefused
 		}
 	} else if !m.state.Has(lifecycle.TookOver) || m.state.Has(lifecycle.Promised|lifecycle.Retired) ||

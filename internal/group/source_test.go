@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -25,12 +26,16 @@ func TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries(t *testing.T)
 		return v
 	}
 	isSource := func(source, successor *view, isReady bool) bool {
-		m := &membership{services: &g.services, view: source}
-		source.member, m.promised, m.served = m, successor, []*view{successor}
+		m := &membership{services: &g.services, view: source, agreement: agreement.New(source.config, 0, agreement.State{})}
 		if isReady {
 			m.state.Add(lifecycle.TookOver)
 		}
-		return g.GetSourceState(nil, statesync.Scope{Source: source.tag, Successor: successor.tag}, keyspace.Prefix{}) != statesync.SourceRefused
+		mayPromise := m.mayPromise(successor)
+		source.member, m.promised, m.served = m, successor, []*view{successor}
+		scope := statesync.Scope{Source: source.tag, Successor: successor.tag}
+		isAccepted := g.GetSourceState(nil, scope, keyspace.Prefix{}) != statesync.SourceRefused
+		require.Equal(t, isAccepted, mayPromise, "only a source may promise")
+		return isAccepted
 	}
 	stalled := addView(ring.OriginRecovery)
 	first := addView(ring.OriginRecovery, stalled)
