@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -13,6 +14,8 @@ const (
 	collectorCount = 7
 	// maxSignaturesPerSlot limits the roots for which a collector keeps one member's signature.
 	maxSignaturesPerSlot = 8
+	// shareInterval separates the shares of a proposer that sends them all, which together overflow its send queue.
+	shareInterval = stepDelay / 3
 )
 
 // collector builds checkpoints from signatures. Every signer has one, for its own proposals.
@@ -106,10 +109,13 @@ func (c *collector) sendToShare(checkpoint *message.Checkpoint) {
 	h := c.handoff
 	ownSlot := h.predecessor.FindSlot(h.transport.Self())
 	for slot, member := range h.successor.Members {
+		send := func() { h.transport.Send(h.successor.Contact(slot), checkpoint) }
 		// A collector builds the checkpoint itself. A proposer that is none cannot rely on them.
 		isCollector := slices.Contains(c.slots, h.predecessor.FindSlot(member.ID))
-		if !isCollector && c.findCollector(slot) == ownSlot || !slices.Contains(c.slots, ownSlot) {
-			h.transport.Send(h.successor.Contact(slot), checkpoint)
+		if !slices.Contains(c.slots, ownSlot) {
+			h.env.After(time.Duration(slot%len(c.slots))*shareInterval, send)
+		} else if !isCollector && c.findCollector(slot) == ownSlot {
+			send()
 		}
 	}
 }
