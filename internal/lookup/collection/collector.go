@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/tracing"
@@ -64,6 +65,18 @@ type rangeLimits struct {
 	hedges ratelimit.Bucket
 	// failedAt is when a read last ended a round without a quorum, or zero.
 	failedAt time.Duration
+	// busy holds the forwarders that have refused a write, with less than busyMemory between two refusals.
+	// refusedAt is the time of the latest.
+	busy      ring.Slots
+	refusedAt time.Duration
+}
+
+// listBusy returns the forwarders that the next write avoids, such as the record that follows a promise.
+func (l *rangeLimits) listBusy(now time.Duration) ring.Slots {
+	if !env.IsRecent(l.refusedAt, now, busyMemory) {
+		return 0
+	}
+	return l.busy
 }
 
 func (c *Collector) openRange(route *routing.Route) *rangeLimits {
