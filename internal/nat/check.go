@@ -227,7 +227,7 @@ func (c *check) isUnsolicited(d *dialer, source netip.AddrPort) bool {
 
 // requestDialBacksFromNewPorts makes each observer dial back itself. In a small network, mappings to all other peers
 // may exist. Most firewalls have one for each remote port, but many NATs pass all ports of a contacted host. So a translated
-// address is tested only if the network file names it.
+// address is tested only if the network file names it, or to refute a claim that no dial-back has tested.
 func (c *check) requestDialBacksFromNewPorts() {
 	observers := c.filterByAddress(c.address)
 	c.usesNewPorts, c.dialers = true, nil
@@ -257,7 +257,9 @@ func (c *check) evaluateDialBacks() {
 	}
 	c.isDialing = false
 	dialedCount, confirmedCount := c.countDialers()
-	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && (!c.isTranslated(c.address) || c.isBootstrapAddress(c.address)) {
+	hasAddress := c.contact.IsReachable() && !c.isProvisional
+	isTestable := !c.isTranslated(c.address) || c.isBootstrapAddress(c.address) || hasAddress && !c.wasDialed
+	if dialedCount == 0 && !c.usesNewPorts && c.mappedPort == 0 && isTestable {
 		c.requestDialBacksFromNewPorts()
 		return
 	}
@@ -267,7 +269,6 @@ func (c *check) evaluateDialBacks() {
 		// A firewall that filters only by remote host passes them too, so they refute no earlier result.
 		dialedCount = 0
 	}
-	hasAddress := c.contact.IsReachable() && !c.isProvisional
 	// Most NATs filter, so a translated address that was never dialed is the last resort.
 	isDoubtful := !c.wasDialed && !hasAddress && c.mappedPort == 0 && c.isTranslated(c.address)
 	if dialedCount == 0 && !c.determined && !c.shouldPublishUntested(isDoubtful) {
@@ -278,7 +279,7 @@ func (c *check) evaluateDialBacks() {
 	case dialedCount == 0:
 		isReachable = hasAddress || !c.wasDialed && !c.blocksNewPorts && !isDoubtful
 		settled = c.settled && isReachable == c.contact.IsReachable() && (!isReachable || c.address == c.contact.Address)
-		c.isLastResort = isDoubtful
+		c.isLastResort = isDoubtful && !c.blocksNewPorts
 	case isReachable && settled:
 		c.confirmedAt = c.env.Now()
 	case !isReachable && c.settled && c.address == c.contact.Address:

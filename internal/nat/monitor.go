@@ -140,7 +140,7 @@ func (m *Monitor) IsProvisional() bool { return m.isProvisional }
 // the check, and so does the first renewal after the peer has lost its reachability.
 func (m *Monitor) SetMappedPort(port uint16) {
 	if port != m.mappedPort || port != 0 && m.hasLostAddress {
-		m.mappedPort, m.hasLostAddress = port, false
+		m.mappedPort, m.hasLostAddress, m.blocksNewPorts = port, false, false
 		m.repeatCheck()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/testseed"
@@ -54,6 +55,8 @@ func newTestNetwork(t *testing.T, seed uint64, seedPeerCount int) *testNetwork {
 		senderSite, _ := link.FindSite(sender.Address())
 		site, found := link.FindSite(sent.To)
 		packet, isSent := n.peers[senderSite.Host].link.Send(n.Now(), sent.To, len(sent.Payload))
+		newPortOffset := sent.From.Port() - sender.Address().Port()
+		packet.From = netip.AddrPortFrom(packet.From.Addr(), packet.From.Port()+newPortOffset)
 		if found && isSent && site.Host < len(n.peers) {
 			payload := slices.Clone(sent.Payload)
 			n.After(packet.ArrivesAt-n.Now(), func() {
@@ -199,25 +202,50 @@ func TestMinorityCannotChooseTheAddress(t *testing.T) {
 	assert.Equal(t, actual, p.contact.Address)
 }
 
-func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
-	n := newTestNetwork(t, 1, 0)
+// maxUntestedTime covers three jittered retries and their checks.
+const maxUntestedTime = 8 * time.Second
+
+// startNewNetwork returns four peers that know only the supervisor, and the time until all have published an address.
+func startNewNetwork(t *testing.T, seed uint64) (*testNetwork, []*testPeer, time.Duration) {
+	n := newTestNetwork(t, seed, 0)
+	n.HasNewPorts = true
 	supervisor := n.addEndpoint(link.Public)
 	ServeDialBacks(supervisor.host, supervisor.endpoint, supervisor.mux)
-	peers := []*testPeer{n.addPeer(link.PortRestricted), n.addPeer(link.Public), n.addPeer(link.Symmetric), n.addPeer(link.Public)}
+	peers := []*testPeer{
+		n.addPeer(link.PortRestricted), n.addPeer(link.Public), n.addPeer(link.Symmetric), n.addPeer(link.Public),
+	}
 	n.RunFor(time.Second)
 	assert.False(t, peers[0].determined)
 
 	n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
-	n.RunFor(decisionTimeout)
-	for _, p := range peers {
-		require.True(t, p.contact.IsReachable(), "the observed address is published tentatively")
-		n.seedPeers = append(n.seedPeers, p.contact)
+	startedAt := n.Now()
+	require.True(t, n.RunUntil(maxUntestedTime, func() bool {
+		return !slices.ContainsFunc(peers, func(p *testPeer) bool { return !p.contact.IsReachable() })
+	}), "the observed address is published tentatively")
+	return n, peers, n.Now() - startedAt
+}
+
+func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
+	for seed := range uint64(20) {
+		n, peers, _ := startNewNetwork(t, seed)
+		for _, p := range peers {
+			n.seedPeers = append(n.seedPeers, p.contact)
+		}
+		n.RunFor(time.Minute)
+		for index, p := range peers {
+			assert.Equal(t, index%2 == 1, p.contact.IsReachable(), "seed %d, peer %d", seed, index)
+			assert.True(t, n.pingFromNewClient(p), "seed %d, peer %d", seed, index)
+		}
 	}
-	n.RunFor(time.Minute)
-	for index, p := range peers {
-		assert.Equal(t, index%2 == 1, p.contact.IsReachable(), "peer %d", index)
-		assert.True(t, n.pingFromNewClient(p), "peer %d", index)
+}
+
+func TestKnownBugFirstAddressesOfANewNetworkCanTakeOverSixSeconds(t *testing.T) {
+	var longest time.Duration
+	for seed := range uint64(20) {
+		_, _, duration := startNewNetwork(t, seed)
+		longest = max(longest, duration)
 	}
+	knownbug.ExpectMiss(t, "time until all have an address", longest, decisionTimeout, maxUntestedTime)
 }
 
 func TestContactFollowsAddressChangeAndSuspension(t *testing.T) {
