@@ -184,6 +184,7 @@ func (r *productionRun) listFaults() []fault {
 		{"24 members restart from old copies", r.restoreMembers},
 		{"both groups crash to a bare majority", func() { r.crashMembers(r.chooseVictims(31, 31)) }},
 		{"all killed", r.killAllProcesses},
+		{"all restored from backups", r.restoreWholeNetwork},
 		{"26 members crash without the supervisor", r.crashWithoutSupervisor},
 	}
 }
