@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -121,7 +122,7 @@ func TestUpdateSpreadsWhenAllKnownMembersAreGone(t *testing.T) {
 	require.Equal(t, c.published.Revision, bootstrap.Parameters.Revision)
 }
 
-func TestMembersThatMissedANewKeyStopAfterAReset(t *testing.T) {
+func TestKnownBugMembersThatMissedANewKeyStopMinutesAfterAReset(t *testing.T) {
 	slowtest.Skip(t)
 	c := startCluster(t)
 	lost := c.Supervisor.Proofs()[0].Base
@@ -143,8 +144,9 @@ func TestMembersThatMissedANewKeyStopAfterAReset(t *testing.T) {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
-	c.RunFor(c.published.Timing.Lease / 2)
-	for _, member := range members {
-		require.Nil(t, member.Groups.FindConfig(lost.Ref))
-	}
+	reconnectedAt, bound := c.Now(), c.published.Timing.Lease/2
+	require.True(t, c.RunUntil(bound, func() bool {
+		return !slices.ContainsFunc(members, func(p process) bool { return p.Groups.FindConfig(lost.Ref) != nil })
+	}))
+	knownbug.ExpectMiss(t, "time until the members stop", c.Now()-reconnectedAt, 16*time.Second, bound)
 }

@@ -67,23 +67,59 @@ func TestGroupThatIsOnlyCutOffServesUntilOneMessageReachesIt(t *testing.T) {
 
 func TestMembersThatReturnFromAPartitionStop(t *testing.T) {
 	slowtest.Skip(t)
-	for name, replaceSupervisor := range map[string]func(*cluster.Cluster){
-		"running supervisor":      func(*cluster.Cluster) {},
-		"restarted supervisor":    (*cluster.Cluster).RestartSupervisor,
-		"supervisor from its key": func(c *cluster.Cluster) { c.RestoreSupervisor(store.Snapshot{}) },
-		"no supervisor":           func(c *cluster.Cluster) { c.SupervisorHost.Kill() },
+	for name, test := range map[string]struct {
+		replaceSupervisor func(*cluster.Cluster)
+		timeout           time.Duration
+	}{
+		"running supervisor":   {func(*cluster.Cluster) {}, 5 * time.Second},
+		"restarted supervisor": {(*cluster.Cluster).RestartSupervisor, 5 * time.Second},
+		"supervisor from its key": {func(c *cluster.Cluster) {
+			c.RestoreSupervisor(store.Snapshot{})
+			c.RunFor(time.Minute)
+		}, 30 * time.Second},
+		"no supervisor": {func(c *cluster.Cluster) {
+			c.SupervisorHost.Kill()
+			c.RunFor(time.Minute)
+		}, 30 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, old, _ := resetBehindAPartition(t)
 			c.RunFor(time.Minute)
-			replaceSupervisor(c)
-			c.RunFor(time.Minute)
+			test.replaceSupervisor(c)
+			require.Equal(t, groupSize, countUnsealed(old, c.ListMembers(old)))
 			c.EndPartition()
-			// The members retry their registration, and ask candidates after each failure.
-			timeout := c.Parameters.Timing.Lease / 3
-			c.WaitUntil(timeout, func() bool { return countUnsealed(old, c.ListMembers(old)) == 0 })
+			c.RunFor(test.timeout)
+			require.Zero(t, countUnsealed(old, c.ListMembers(old)))
 		})
 	}
+}
+
+// The link returns only after the questions that the members ask at their start.
+func TestRestartedMembersLearnOfAResetWithoutTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
+	c := startRing(t, 60, 2, cluster.DisableResizes)
+	old := c.WaitUntilHealthy(time.Second)[0]
+	members, routes := c.ListMembers(old), c.Client.Router.Routes()
+	cluster.CrashPeers(members)
+	c.RunFor(15 * time.Minute)
+	c.Reset(nil, old.Prefix, 1).Host.Kill()
+	c.WaitUntilHealthy(5 * time.Minute)
+	c.SupervisorHost.Kill()
+
+	isOld := cluster.CollectAddresses(members)
+	c.DropPackets(func(from, to netip.AddrPort) bool { return isOld[from] != isOld[to] })
+	restartWithFirstFile(c, members)
+	for _, member := range members {
+		// They know other groups from their route caches.
+		for _, route := range routes {
+			member.Router.Add(route)
+		}
+	}
+	c.RunFor(8 * time.Second)
+	require.Equal(t, old.Size(), countUnsealed(old, members))
+	c.EndPartition()
+	c.RunFor(30 * time.Second)
+	require.Less(t, countUnsealed(old, members), old.Quorum())
 }
 
 func TestQuorumThatRestartsAfterAResetAnswersNoRead(t *testing.T) {
