@@ -58,6 +58,8 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 	switch {
 	case m.Step == message.ResetCheckReady:
 		request.Reply(s.checkReadyForReset(m.Prefix))
+	case m.Step == message.ResetCheckSuccessors:
+		request.Reply(s.checkSuccessors(m.Prefix))
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
 		request.Reply(&message.ResetReply{Refusal: fmt.Sprintf("the sender is not the loader of the latest reset of %s", m.Prefix)})
 	case m.Step == message.ResetListSealed:

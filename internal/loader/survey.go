@@ -2,6 +2,7 @@ package loader
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -136,13 +138,39 @@ func (l *loader) surveyRanges(known *ring.ResetList, added []keyspace.Prefix, on
 			l.finish(joinErrors(errs))
 			return
 		}
-		l.waitUntilSupervisorIsReady(polled, func() {
-			l.addStalledRanges(
-				known,
-				removeCoveredRanges(ranges),
-				func(extended []plannedRange, _ []Result) { onDone(extended) },
-			)
+		l.checkSuccessors(l.Prefixes, func() {
+			l.waitUntilSupervisorIsReady(polled, func() {
+				l.addStalledRanges(
+					known,
+					removeCoveredRanges(ranges),
+					func(extended []plannedRange, _ []Result) { onDone(extended) },
+				)
+			})
 		})
+	})
+}
+
+// checkSuccessors ends the run if the members of one of prefixes only seem to be gone, because their proof is revoked.
+func (l *loader) checkSuccessors(prefixes []keyspace.Prefix, onPassed func()) {
+	if len(prefixes) == 0 || !l.MembersGone {
+		onPassed()
+		return
+	}
+	check := func(onResult func(error)) {
+		l.driver.CheckSuccessors(prefixes[0], func(err error) {
+			if errors.Is(err, reset.ErrRefused) {
+				l.finish(fmt.Errorf("%w: %w", ErrNotPermitted, err))
+				return
+			}
+			onResult(err)
+		})
+	}
+	l.retryStep(StepCheck, prefixes[0], check, func(err error) {
+		if err != nil {
+			l.finish(err)
+			return
+		}
+		l.checkSuccessors(prefixes[1:], onPassed)
 	})
 }
 

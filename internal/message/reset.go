@@ -99,6 +99,8 @@ const (
 	ResetStart
 	// ResetCheckReady asks whether the supervisor could sample groups after a reset of Prefix. Anyone may ask.
 	ResetCheckReady
+	// ResetCheckSuccessors asks whether no group of Prefix seems to run with a revoked proof. Anyone may ask.
+	ResetCheckSuccessors
 )
 
 // ResetRequest asks the supervisor for its part in a reset. The reply is a ResetReply.

@@ -96,7 +96,15 @@ func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*mes
 
 // CheckReady fails while the supervisor could not sample the groups of a reset of prefix. It needs no reset.
 func (d *Driver) CheckReady(prefix keyspace.Prefix, onDone func(error)) {
-	request := &message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}
+	d.sendCheck(&message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}, onDone)
+}
+
+// CheckSuccessors fails with ErrRefused if a group of prefix may run with a proof that a revoked key has signed.
+func (d *Driver) CheckSuccessors(prefix keyspace.Prefix, onDone func(error)) {
+	d.sendCheck(&message.ResetRequest{Step: message.ResetCheckSuccessors, Prefix: prefix}, onDone)
+}
+
+func (d *Driver) sendCheck(request *message.ResetRequest, onDone func(error)) {
 	rpc.Call(d.transport, d.network.Supervisor, request, callOptions, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
 			err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)

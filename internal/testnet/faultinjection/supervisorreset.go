@@ -30,7 +30,7 @@ func (s *supervisor) serveResets(mux *rpc.Mux) {
 func (s *supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRequest) {
 	reply := new(message.ResetReply)
 	switch {
-	case m.Step == message.ResetCheckReady:
+	case m.Step == message.ResetCheckReady, m.Step == message.ResetCheckSuccessors:
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
 		reply.Refusal = "the sender is not the loader"
 	case m.Step == message.ResetListSealed:
