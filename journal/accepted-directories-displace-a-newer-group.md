@@ -43,7 +43,7 @@ Stopping those epochs was not built: they also let a moved group record its new 
 The wait stays: without it, a supervisor that is restored by the manual loses saved writes for good, while this case departs from the manual and can be repeated from the backup. Keeping the parent's membership was not built, since the half's watermark would bar it too.
 
 **A later quorum that starts just before the generation saves writes that are lost.** The same tester hit that in 4 of about 40 runs, with a supervisor from its keys. The supervisor permits the older group's generation,
-and then also ends the later group's [wait after its interruption](../internal/group/interruption.go) (`TestKnownBugSupervisorLetsALaterGroupWriteAfterItHasPermittedARestore`).
+and then also ends the later group's wait after its interruption (`TestKnownBugSupervisorLetsALaterGroupWriteAfterItHasPermittedARestore`).
 The window has no bound if the restored members stop between their two epochs, since the second needs no permit (`TestKnownBugReservedGenerationDisplacesALaterGroupThatHasWritten`). A later peer that gets a slot can bring the writes back.
 
 A prototype made the two answers exclude each other: the request named its purpose, a permit held newer configurations for two minutes, and a release barred permits for older ones.

@@ -63,7 +63,7 @@ func TestPruningLeavesTheStoreOnceALaterConfigurationUsesIt(t *testing.T) {
 	require.Equal(t, rareRecordsPerMember, f.members[15].CountRecords())
 }
 
-func TestPruningLeavesTheRecordsFromBeforeAReopening(t *testing.T) {
+func TestPruningLeavesTheRecordsOfAnEarlierEra(t *testing.T) {
 	f, records := newFixture(t, 1, 16), syncgroup.SignRecords(t, rareRecordsPerMember, 1, 0)
 	syncgroup.PutRecords(f.members[15:], records...)
 	f.predecessor.Era, f.successor.Era = 1, 1

@@ -33,7 +33,7 @@ func fillRecordCache(c *static.Cluster, reader *static.Peer) {
 	require.InDelta(c.T, lookup.MaxConfirmedBytes/(record.MaxValueSize+lookup.CachedRecordOverhead), reader.Client.CountConfirmed(), 20)
 }
 
-func TestOwnerWritesAgainAfterAReopening(t *testing.T) {
+func TestOwnerWritesAgainInANewEra(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(4)
 	owner := c.AddReader(c.StartGroup("*", 1, members))

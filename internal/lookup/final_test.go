@@ -32,7 +32,7 @@ func TestRevocationOutranksTheLastSequenceOfAnyEra(t *testing.T) {
 	}
 }
 
-func TestRevocationSurvivesReopening(t *testing.T) {
+func TestRevocationSurvivesANewEra(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(7)
 	proof := c.StartGroup("*", 2, members, func(config *ring.Config) { config.Era = 1 })

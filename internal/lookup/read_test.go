@@ -241,7 +241,7 @@ func TestOneCopyAnswersForBlob(t *testing.T) {
 	c.RequireRecord(reader, blob)
 }
 
-func TestReopenedRangeServesOnlyItsEra(t *testing.T) {
+func TestRangeServesOnlyItsEra(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(7)
 	closed := c.Certify("*", 1, members)

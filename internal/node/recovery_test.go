@@ -87,7 +87,7 @@ func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
 			n.RestartPeers(members[:movedCount])
 			n.RunFor(time.Minute)
 			if n.RequireAllSaved(); movedCount == 12 {
-				// Four running members would not have prevented a reopening, so writes wait for the supervisor.
+				// Four running members are too few to grant write leases, so writes wait for the supervisor.
 				n.RestartSupervisor()
 				n.writeWhenWritable(time.Minute)
 			}

@@ -98,7 +98,7 @@ func TestReadRule(t *testing.T) {
 		{"no version below MinVersion", 0, Read{Held: old, MinVersion: latest.Version}, []step{{0, 64, voteFor(old)}}, ReadUndecided},
 		{"MinVersion itself is returned", 0, Read{Held: latest, MinVersion: latest.Version}, []step{{0, 43, voteFor(old)}}, ReadLive},
 		{"an earlier era is not returned", 1, Read{Held: old}, []step{{0, 43, voteFor(old)}}, ReadReopened},
-		{"absence is not returned after a reopening", 1, Read{}, []step{{0, 43, voteFor(absent)}}, ReadReopened},
+		{"absence is not returned in a later era", 1, Read{}, []step{{0, 43, voteFor(absent)}}, ReadReopened},
 		{"the current era is returned", 1, Read{Held: nextEra}, []step{{0, 43, voteFor(old)}}, ReadLive},
 		{"a later era is not returned", 0, Read{Held: nextEra}, []step{{0, 43, voteFor(old)}}, ReadUndecided},
 		{"21 holders do not decide the expiry", 0, Read{Held: expiring}, []step{{0, 21, voteFor(expiring)}, {21, 43, voteFor(old)}}, ReadNeedsExpiry},
