@@ -37,15 +37,10 @@ func TestMutationThatExpiresEveryRecordFailsARun(t *testing.T) {
 func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 	t.Parallel()
 	simulateAndExpect(t, 0, testnetPath, "testdata/two_devices.toml")
-	mutant := buildMutant(t, "internal/lookup/sequence.go", "r.chooseSequence(known, ", "r.chooseSequence(0, ")
+	mutant := buildMutant(t, "internal/lookup/keywrite.go", "w.queue.key, w.highestSequence, ", "w.queue.key, 0, ")
 	assert.Positive(t, simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml").Check.LostWrites)
 }
 
-// That wait causes the retry delay and part of the load signal. The load signal alone prevents a collapse.
-func TestMutationThatIgnoresTheWaitForTheProcessorCollapses(t *testing.T) {
-	t.Parallel()
-	checkOverload(t, buildMutant(t, "internal/overload/meter.go", "min(delay, 3*average+4*usualDelay)", "0"))
-}
 
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()

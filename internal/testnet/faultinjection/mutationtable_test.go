@@ -55,7 +55,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"no_catch_up_after_restart", "internal/group/state.go",
-		[]string{"m.state.Add(lifecycle.TookOver)", "m.state.Add(lifecycle.TookOver); m.markCaughtUp()"}, lostWrite + "|early vote",
+		[]string{"m.state.Add(lifecycle.TookOver)", "m.state.Add(lifecycle.TookOver | lifecycle.CaughtUp)"}, lostWrite + "|early vote",
 	},
 	{
 		"reads_after_retirement", permissionPath,
