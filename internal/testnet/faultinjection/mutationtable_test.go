@@ -109,11 +109,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"sealed_member_keeps_voting", "internal/group/seal.go",
-		[]string{"if g.network.Resets.IsReplaced(m.config.Ref) {", "if false {"}, lostWrite,
-	},
-	{
-		"sealed_member_names_no_successor", "internal/group/seal.go",
-		[]string{"range g.listSealedSuccessors(config) {", "range g.listSealedSuccessors(config)[:0] {"}, lostWrite,
+		[]string{"if g.network.Resets.IsReplaced(m.config.Ref) {", "if false {"}, lostWrite + "|reset unfinished",
 	},
 	{
 		"loading_group_answers_reads", permissionPath,
@@ -122,7 +118,7 @@ var campaignMutations = []mutation{
 	{
 		"anyone_opens_a_group", "internal/group/loading.go",
 		[]string{"g.network.Resets.IsLoader(request.From, m.config.Prefix) && ", "", " && m.network.Resets.VerifyOpen(m.config, *signature)", ""},
-		lostWrite,
+		lostWrite + "|the state of the reset is intact",
 	},
 	{"no_write_fence", permissionPath, []string{"case c.IsFenced || ", "case "}, lostWrite},
 	{

@@ -100,30 +100,57 @@ func (r *run) write(c *client, key keyspace.Key, onDone func(error)) {
 func (r *run) startContention() {
 	key, spread := pickRandom(r.random, r.keys[:keyCount]...), pickRandom(r.random, time.Millisecond, 2*r.maxDelay, 8*r.maxDelay)
 	for range 2 + r.random.IntN(maxBurstSize-1) {
-		c := pickRandom(r.random, r.clients[:]...)
-		start := pickRandom(r.random, r.startPut, r.startPut, r.startUpdate, r.startUpdate, r.startSignedPut, r.startPublish)
-		c.Host.After(r.drawDuration(spread), func() { start(c, key) })
+		r.scheduleWrite(key, r.drawDuration(spread))
 	}
 }
 
-// startAndAbandon runs start, and often ends the write early: by a short timeout, or by its cancellation.
+// scheduleWrite has a random client write key after delay, in a random way.
+func (r *run) scheduleWrite(key keyspace.Key, delay time.Duration) {
+	c := pickRandom(r.random, r.clients[:]...)
+	start := pickRandom(r.random, r.startPut, r.startPut, r.startUpdate, r.startUpdate, r.startSignedPut, r.startPublish)
+	c.Host.After(delay, func() { start(c, key) })
+}
+
+// startAndAbandon runs start, and often ends the write early: by a short timeout, by its cancellation at a random
+// moment, or just after it has sent a record that is then held back.
 func (w *writeCall) startAndAbandon(start func() env.Cancel) {
-	delay, choice := time.Millisecond+w.drawDuration(6*w.maxDelay), w.random.IntN(6)
-	if choice == 0 {
-		w.options.Timeout = delay
-	}
-	cancel := start()
-	if choice != 1 {
-		return
-	}
-	w.client.Host.After(delay, func() {
+	var cancel env.Cancel
+	abandon := func() {
 		if !w.hasEnded {
 			cancel()
 			w.hasEnded = true
 			w.observed.RecordFailure(false)
 			w.result.OutcomeCounts["write_cancelled"]++
 		}
-	})
+	}
+	switch delay, recordAttempt := time.Millisecond+w.drawDuration(6*w.maxDelay), w.options.OnAttempt; w.random.IntN(6) {
+	case 0:
+		w.options.Timeout = delay
+	case 1:
+		w.client.Host.After(delay, abandon)
+	case 2:
+		w.options.OnAttempt = func(signed *record.Record) {
+			recordAttempt(signed)
+			w.holdRecord(signed.Version())
+			w.client.Host.After(0, abandon)
+		}
+	}
+	cancel = start()
+}
+
+// holdRecord drops the record of a failing write, or delays it until after a later write. Only its promise can order them.
+func (w *writeCall) holdRecord(version record.Version) {
+	if w.isCalm {
+		return
+	}
+	delay := pickRandom(w.random, 0, heartbeat)
+	w.addFilterFor(heartbeat, &filter{receivers: allEndpoints, delay: delay, matches: func(m message.Message) bool {
+		write, isWrite := m.(*message.Write)
+		return isWrite && write.Records[0].Role == record.RoleRecord && write.Records[0].Version() == version
+	}})
+	if delay > 0 {
+		w.scheduleWrite(w.key, time.Millisecond)
+	}
 }
 
 func (w *writeCall) putDraft(draft record.Record) {
