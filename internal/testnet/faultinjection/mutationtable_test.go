@@ -171,6 +171,9 @@ var scriptedMutations = []struct {
 	{mutation{
 		"joint_vote_after_the_next_freeze", "internal/group/joint.go", []string{" || v.member.state.GetStage() >= lifecycle.StageFrozen", " || v.member.state.GetStage() > lifecycle.StageRetired"}, "in the successor",
 	}, "TestJointAcknowledgementsEndWhenEitherMembershipMovesOn"},
+	{mutation{
+		"successors_of_sealed_members_ignored", "internal/reset/seal.go", []string{"reply.Successors,", "nil,"}, "elements differ",
+	}, "TestResetSealsARecoveryThatOnlyOneMemberHasPromised"},
 }
 
 // writeOverlay returns the path of a `go build -overlay` file that applies bug.
