@@ -41,7 +41,6 @@ func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 	assert.Positive(t, simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml").Check.LostWrites)
 }
 
-
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()
 	checkOverload(t, buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0"))

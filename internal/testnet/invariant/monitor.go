@@ -48,7 +48,7 @@ type Monitor struct {
 	// groupSize, colluderLimit and areOtherPeersCutOff are set by SetGroupLimits.
 	groupSize, colluderLimit int
 	areOtherPeersCutOff      func(*ring.Config) bool
-	requiresFullGroups bool
+	requiresFullGroups       bool
 	// shortListSizes holds the sizes that AllowShortList has set, by list number.
 	shortListSizes map[uint64]int
 

@@ -18,9 +18,10 @@ func buildVersion(sequence uint64) record.Version { return record.Version{Sequen
 
 func (s writeScript) begin() *invariant.Write { return s.BeginWrite(keyspace.Key{}) }
 
-func (s writeScript) beginConditional(base uint64) *invariant.Write {
+// beginConditional requires that the name is absent.
+func (s writeScript) beginConditional() *invariant.Write {
 	w := s.begin()
-	w.RecordBase(buildVersion(base))
+	w.RecordBase(record.Version{})
 	return w
 }
 
@@ -41,7 +42,7 @@ func TestWriteChecksFindPlantedViolations(t *testing.T) {
 		}},
 		"conditional write above a failed one": {"^$", func(s writeScript) {
 			s.fail(s.begin(), 1, false)
-			s.beginConditional(0).RecordSaved(buildVersion(2))
+			s.beginConditional().RecordSaved(buildVersion(2))
 		}},
 		"failed write above a later one": {"misordered write", func(s writeScript) {
 			s.fail(s.begin(), 2, false)
@@ -63,11 +64,11 @@ func TestWriteChecksFindPlantedViolations(t *testing.T) {
 		}},
 		"put saved below a failed conditional write": {"skipped write", func(s writeScript) {
 			put := s.begin()
-			s.fail(s.beginConditional(0), 2, false)
+			s.fail(s.beginConditional(), 2, false)
 			put.RecordSaved(buildVersion(1))
 		}},
 		"equal conditional writes": {"two conditional writes", func(s writeScript) {
-			first, second := s.beginConditional(0), s.beginConditional(0)
+			first, second := s.beginConditional(), s.beginConditional()
 			first.RecordSaved(buildVersion(1))
 			second.RecordSaved(buildVersion(1))
 		}},
