@@ -50,6 +50,6 @@ func decodePath(decoder *kong.DecodeContext, target reflect.Value) error {
 		path = home + path[1:]
 	}
 	path, err = fileio.ResolvePath(path)
-	target.SetString(path)
+	reflect.Indirect(target).SetString(path)
 	return err
 }

@@ -37,7 +37,12 @@ type exportCommand struct {
 }
 
 // Validate is a kong hook.
-func (c *exportCommand) Validate() error { return checkDepths(c.Range) }
+func (c *exportCommand) Validate() error {
+	if c.File == "" || len(c.Range) == 0 {
+		return fmt.Errorf("file is %q and --range is %s, but neither may be empty", c.File, c.Range)
+	}
+	return checkDepths(c.Range)
+}
 
 func (c *exportCommand) Run(ctx context.Context) error {
 	network, err := c.loadNetwork()

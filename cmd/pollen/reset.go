@@ -37,7 +37,7 @@ type ringResetCommand struct {
 	jsonFlag
 
 	Prefixes       []keyspace.Prefix `arg:"" name:"prefix" help:"The ranges as \"pollen ring status\" lists them, such as 01*, or * for the whole ring."`
-	Archive        string            `env:"-" placeholder:"FILE" type:"path" help:"Also load the records of this file from \"pollen export\"."`
+	Archive        *string           `env:"-" placeholder:"FILE" type:"path" help:"Also load the records of this file from \"pollen export\"."`
 	MembersGone    bool              `env:"-" help:"Assert that the members that do not answer are gone, and not merely cut off. Needed with fewer than 43 of 64."`
 	AcceptRollback bool              `env:"-" help:"With fewer than 22 of 64 members, serve the records that are found, although saved writes may be missing."`
 	DiscardRecords bool              `env:"-" help:"With no other permitted source, make each key unavailable until its owner writes it again."`
@@ -49,7 +49,9 @@ func (c *ringResetCommand) Validate() error {
 	switch {
 	case (c.AcceptRollback || c.DiscardRecords) && !c.MembersGone:
 		return errors.New("--accept-rollback and --discard-records need --members-gone")
-	case c.NewRing && (c.Archive != "" || c.MembersGone || fmt.Sprint(keyspace.Union(c.Prefixes)) != "[*]"):
+	case c.Archive != nil && *c.Archive == "":
+		return errors.New("--archive is empty, expected a file name")
+	case c.NewRing && (c.Archive != nil || c.MembersGone || fmt.Sprint(keyspace.Union(c.Prefixes)) != "[*]"):
 		return errors.New("--new-ring needs the prefix *, and takes neither --archive nor --members-gone")
 	}
 	return checkDepths(c.Prefixes)
@@ -68,15 +70,15 @@ func (c *ringResetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Archive != "" {
-		file, err := os.Open(c.Archive)
+	if c.Archive != nil {
+		file, err := os.Open(*c.Archive)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
 		options.Archive, err = c.verifyArchive(ctx, file, network)
 		if err != nil {
-			return fmt.Errorf("%s: %w", c.Archive, err)
+			return fmt.Errorf("%s: %w", *c.Archive, err)
 		}
 	}
 	workspace := directoryWorkspace(filepath.Join(directory, resetDirectoryName))
@@ -119,13 +121,19 @@ func (c *ringResetCommand) verifyArchive(
 	if err != nil {
 		return nil, err
 	}
+	isUseful := func(archived archive.Range) bool {
+		return archived.IsSupplied() && slices.ContainsFunc(c.Prefixes, archived.Prefix.Overlaps)
+	}
+	if !slices.ContainsFunc(reader.Ranges, isUseful) {
+		return nil, fmt.Errorf("archive has no part of the ranges %s", c.Prefixes)
+	}
 	progress := startProgressLine("verifying the archive")
 	defer progress.stop()
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, archived := range reader.Ranges {
 		progress.setText(fmt.Sprintf("verifying the archive: range %d of %d", index+1, len(reader.Ranges)))
-		if slices.ContainsFunc(c.Prefixes, archived.Prefix.Overlaps) {
+		if isUseful(archived) {
 			workers.Go(func() error {
 				if ctx.Err() != nil {
 					return ctx.Err()
@@ -197,6 +205,9 @@ func explainResetError(err error, workspace directoryWorkspace) error {
 		return &commandError{err, exitUnavailable, `check "pollen ring status", and ` + rerunHint}
 	case errors.Is(err, loader.ErrOtherReset):
 		return &commandError{err, exitError, "finish it first, or name its ranges too"}
+	case errors.Is(err, ring.ErrResetConflict):
+		const hint = "let any other reset finish, and run the same command again; it also resets the ranges of both lists"
+		return &commandError{err, exitError, hint}
 	case errors.Is(err, ring.ErrReset):
 		return &commandError{err, exitError, "another operator has reset the range since; let that command finish"}
 	}

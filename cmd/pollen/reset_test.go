@@ -215,6 +215,12 @@ func TestResetWithInvalidInputSignsNothing(t *testing.T) {
 	} {
 		require.Contains(t, n.run(exitError, buildResetArguments(flag)...).stderr, expected)
 	}
+	require.Contains(t, n.run(exitUsage, buildResetArguments("--archive=")...).stderr, "--archive is empty")
+	require.Contains(t, n.run(exitUsage, "export", "").stderr, "neither may be empty")
+	require.Contains(t, n.run(exitUsage, "export", "lower", "--range=").stderr, "neither may be empty")
+	n.run(0, "export", "lower", "--range=0*")
+	printed := n.run(exitError, "ring", "reset", "1*", "--root-key=root.key", "--data-dir=operator", "--archive=lower")
+	require.Contains(t, printed.stderr, "archive has no part of the ranges [1*]")
 	file, err := os.ReadFile(filepath.Join(n.home, "network.toml"))
 	require.NoError(t, err)
 	require.NotContains(t, string(file), "loader_key")

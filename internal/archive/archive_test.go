@@ -106,6 +106,12 @@ func TestEveryTruncationIsReported(t *testing.T) {
 	}
 }
 
+func TestConcatenatedArchivesAreReported(t *testing.T) {
+	data := encodeArchive(t, signRecords(t, 2), lower, upper)
+	_, err := readArchive(append(data, data...), keyspace.Prefix{})
+	require.ErrorIs(t, err, archive.ErrDamaged)
+}
+
 func TestEveryChangedByteIsReported(t *testing.T) {
 	data := encodeArchive(t, signRecords(t, 2), lower, upper)
 	const magicSize, trailerMagicSize = len("pollen archive\n"), len("end\n")

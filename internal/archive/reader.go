@@ -38,9 +38,12 @@ func Open(input io.ReaderAt, size int64, networkID [32]byte) (*Reader, error) {
 	if !bytes.HasSuffix(trailer, []byte(trailerMagic)) {
 		return nil, fmt.Errorf("%w: its %d bytes do not end with the trailer", ErrTruncated, size)
 	}
-	_, err = r.readBlock(int64(binary.BigEndian.Uint64(trailer)), &r.Manifest)
+	manifestEnd, err := r.readBlock(int64(binary.BigEndian.Uint64(trailer)), &r.Manifest)
 	if err != nil {
 		return nil, fmt.Errorf("read manifest: %w", err)
+	}
+	if manifestEnd != r.end {
+		return nil, fmt.Errorf("%w: its manifest ends at offset %d, expected %d", ErrDamaged, manifestEnd, r.end)
 	}
 	if r.NetworkID != networkID {
 		return nil, fmt.Errorf("%w: its network is %x, expected %x", ErrForeign, r.NetworkID, networkID)
