@@ -14,6 +14,7 @@ import (
 const (
 	keyName       = "loader-key"
 	planName      = "plan"
+	conflictName  = "conflict"
 	formatVersion = 1
 	maxRangeCount = 1 << ring.MaxDepth
 )

@@ -128,3 +128,15 @@ func TestRestoreEndsAlthoughAReturningPeerNamesAMuchNarrowerGroup(t *testing.T) 
 	require.Len(t, o.file.Resets.Resets, 1)
 	o.RequireAllSaved()
 }
+
+// The supervisor has lost its store, so it learns of the groups only after the wait for missing members has ended.
+func TestRestoreKeepsTheLaterWritesOfPeersThatStartLate(t *testing.T) {
+	o := startOperator(t, 24, 1, shortenHeartbeat)
+	request := loader.Request{Prefixes: wholeRing, Archive: o.exportNetwork(), MembersGone: true, AcceptRollback: true}
+	o.WriteAll()
+	cluster.CrashPeers(o.Peers)
+	o.RestoreSupervisor(store.Snapshot{})
+	o.runAtStep(loader.StepSample, func() { o.RestartPeers(o.Peers) })
+	o.requireReset(request, loader.OutcomeComplete, loader.OutcomeComplete)
+	o.RequireAllSaved()
+}

@@ -3,6 +3,7 @@ package loader_test
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/loader"
+	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/cluster"
@@ -207,4 +209,21 @@ func TestResetsBesideHandoffsAndSplitsLoseNothing(t *testing.T) {
 	}
 	require.Greater(t, len(o.WaitUntilHealthy(time.Minute)), 1)
 	writes.requireNoLoss()
+}
+
+// Two operators sign at the same time. One list reaches the peers first, and the other the supervisor.
+func TestMembersWithAConflictingListDoNotCountAsGone(t *testing.T) {
+	o := startOperator(t, 24, 1, shortenHeartbeat)
+	request := loader.Request{Prefixes: lowerHalf, MembersGone: true, DiscardRecords: true}
+	isPeer := cluster.CollectAddresses(o.Peers)
+	o.runAtStep(loader.StepSign, func() {
+		rival := o.SignReset(nil, upperHalf[0], 0)
+		isPeer[rival.Host.Address()] = true
+		o.DropPackets(func(from, to netip.AddrPort) bool { return isPeer[from] != isPeer[to] })
+		o.SupervisorHost.After(time.Second, o.EndPartition)
+		rival.Driver.Seal(rival.Prefix, rival.Starts, func(reset.Sources) {})
+	})
+	require.ErrorIs(t, o.runReset(request), ring.ErrResetConflict)
+	o.requireReset(request, loader.OutcomeComplete, loader.OutcomeComplete)
+	o.RequireAllSaved()
 }

@@ -38,7 +38,10 @@ type surveyed struct {
 // fetchResets loads the plan, and merges its list of resets with those of the supervisor, the bootstrap peers and some
 // members. It ends the run unless the supervisor answers, since no new group starts without it.
 func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []keyspace.Prefix)) {
-	_, err := readState(l.Workspace, planName, &l.plan)
+	conflictingList := new(ring.ResetList)
+	_, planErr := readState(l.Workspace, planName, &l.plan)
+	_, conflictErr := readState(l.Workspace, conflictName, conflictingList)
+	err := cmp.Or(planErr, conflictErr)
 	if err != nil {
 		l.finish(err)
 		return
@@ -50,7 +53,7 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 			l.Network.Bootstrap,
 			l.Node.Router.SampleContacts(sampledPeerCount),
 		)
-		lists, remainingCount := []*ring.ResetList{l.plan.resets}, len(contacts)
+		lists, remainingCount := []*ring.ResetList{l.plan.resets, conflictingList}, len(contacts)
 		var supervisorErr error
 		for index, contact := range contacts {
 			l.fetchList(contact, func(list *ring.ResetList, err error) {

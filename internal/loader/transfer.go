@@ -2,6 +2,7 @@ package loader
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -194,7 +195,12 @@ func (t *transfer) gradeSources(sources reset.Sources, getMembers func(reset.Sou
 func (t *transfer) reviewSupply(isLastAttempt bool) {
 	var err error
 	t.outcome, err = t.chooseOutcome(t.plannedRange, t.supply)
+	conflictingList, conflict := t.driver.GetConflict()
 	switch {
+	case t.supply.level < levelQuorum && conflict != nil:
+		// Members with that list refuse the seal, but are not gone. The rerun may not reach them before it signs.
+		err = writeState(t.Workspace, conflictName, conflictingList)
+		t.finishWithError(errors.Join(fmt.Errorf("range %s: %w", t.prefix, conflict), err))
 	case t.supply.level < levelQuorum && !isLastAttempt:
 		t.waitForMembers()
 	case err != nil:

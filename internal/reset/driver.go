@@ -39,8 +39,9 @@ type Driver struct {
 	transport rpc.Transport
 	network   *ring.Network
 	key       *identity.Key
-	// conflict is the latest error of a list of resets that another process has sent, or nil.
-	conflict error
+	// conflictingList is the latest list of another process that conflicts with that of network, and conflict its error.
+	conflictingList *ring.ResetList
+	conflict        error
 }
 
 // NewDriver returns the Driver of the reset in network.Resets that has loaderKey, which is also the key of transport.
@@ -57,6 +58,9 @@ func (d *Driver) CheckCurrent(prefix keyspace.Prefix) error {
 	return nil
 }
 
+// GetConflict returns a list of resets whose holder refuses this one, and the error that describes it, or two nils.
+func (d *Driver) GetConflict() (*ring.ResetList, error) { return d.conflictingList, d.conflict }
+
 // callInformed sends the resets to peer, and then request.
 func callInformed[R message.Message](
 	d *Driver, peer ring.Contact, request message.Message, timeout time.Duration, onReply func(R, error),
@@ -72,7 +76,7 @@ func callInformed[R message.Message](
 			return
 		}
 		if _, err := d.network.ApplyResets(reply.Resets); errors.Is(err, ring.ErrResetConflict) {
-			d.conflict = err
+			d.conflictingList, d.conflict = reply.Resets, err
 		}
 		rpc.Call(d.transport, peer, request, rpc.CallOptions{Timeout: timeout, ReplySize: certificateSize}, onReply)
 	})
