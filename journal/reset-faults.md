@@ -1,0 +1,68 @@
+# Faults of resets and exports
+
+A model tester that had written none of this code read it against the manual, and staged the faults that it suggested, starting at 9a26439. No find is in the sealing or the
+fence. The serious ones share a cause: the loader took "did not answer" for "gone" without asking why.
+
+## An outage of the operator's link discarded serving ranges
+
+**Find** (by reading; staged on virtual time). With `--members-gone --discard-records`, the loader discarded a range if its last attempt reached no member. That attempt came after the
+fence's wait, which all ranges share, so a range that a long run starts later got one heartbeat. Two ranges with all 10 members running ended as `discarded` after a partition of the
+operator's machine. A rollback was thought safe, because its commit asks the members again. It is not if the supervisor has lost its store and so names no member: on real processes,
+peers that started on their own directories while the command waited for a sample were all rolled back to the archive.
+
+| Option | Verdict |
+|---|---|
+| Require an answer of the supervisor before the last attempt | The command usually runs on the supervisor's machine, so that shows nothing |
+| Never discard a range whose members answered the survey | A resumed run has no survey, and it does not cover the rollback |
+| Require a sample before the last attempt | Chosen. The supervisor challenges a whole group of peers for it, and has refilled its registry. The draft is dropped |
+
+**Cost.** One more sample for each range without a quorum. The real-process case took 87.3 s before and after, and now ends as `complete`.
+
+**Left open.** A rerun that has a saved draft skips the sample, which the supervisor would refuse. A loader that reaches the supervisor but no peer still passes. So does the only
+group of a closed network, whose sample may be one local peer.
+
+## Members with a conflicting list counted as gone
+
+**Find** (virtual time). Two operators sign at once; one list reaches the peers first, and the other the supervisor. The members refuse the seal, so the loader saw "0 of 10 members answer",
+and discarded or advised to discard. A rerun did not end the conflict: it asks the members of valid routes for their lists, and there were none. Four races on real processes had ended
+well, because there the supervisor and the peers took the same list.
+
+**Fix.** A range without a quorum fails once any member has sent a conflicting list. The loader saves that list, and the rerun signs the union. Doing so in the same run would make two
+commands replace each other in turn. A colluder can cause one such failure for each conflicting list that the root key has really signed.
+
+## One colluder blocked a reset of survivors
+
+**Find** (virtual time). Without a quorum, a read waits for every member that answers, and any new record counted as progress. A member that lists one unacceptable record, and signs another
+every 5 s, kept the range sealed for the whole hour of the test. Colluders never leave, so they are among the survivors of nearly every group.
+
+| Option | Verdict |
+|---|---|
+| A minimum rate | An honest member may upload 8 KB/s, and a collection holds 1 GiB. That is a day and a half |
+| End 20 s after 22 members are merged | 21 newcomers and one colluder that claims an empty store would cut off the members that hold the range |
+| End 5 minutes after that | Chosen. The test's reset takes 11 minutes, for two reads. The result names the number of members that were really merged |
+
+**Not fixed.** Below 22 merged members, such a colluder looks like the only survivor that holds the range, and cutting that one off loses records for good. It is a known issue. In both cases
+the invented records are loaded.
+
+## Smaller finds
+
+| Find | Cause | Fix |
+|---|---|---|
+| A restore failed after four resets, again at each rerun (campaign seed 910091) | A returning peer named a group from before two merges. The loader took that for a ring that had split, and began a round that chose the same prefix | It tests the partition that the next round would use |
+| A reset of `*` loaded a group of one peer despite `min_group_size` | The only group could have any size | It has the minimum of a handoff |
+| `--archive ""`, as from an unset variable, and an archive of other ranges were ignored | | Both are errors before anything is signed |
+| Two concatenated archives of one size passed for the first | The manifest did not have to end at the trailer | It has to |
+
+## What held
+
+Real processes on tmpfs, with local timing. The checker tests freshness, the order of puts and compare-and-swap, and rejected four corrupted copies of each record. A watch ran throughout, and ended current.
+
+| Run | Resets | Operations | Violations |
+|---|--:|--:|--:|
+| Four groups of 7; the command killed up to three times, and its state deleted in half of the cases | 18 | 8,759 | 0 |
+| The same with two groups of 64 | 9 | 1,208 | 0 |
+| Two groups of 10; members, the supervisor or the command killed, paused, cut off, copied or erased at a step | 12 | 7,648 | 0 |
+| The supervisor's key revoked between a kill and the rerun | 5 | 2,800 | 0 |
+
+A group of 16 that was paused, and ran briefly or in a partition during the wait of a discard, saved no write that was lost (three offsets). The move, the restore and the repair worked as the manual
+describes them. On virtual time, groups of 4, 7 and 16 saved all 2,880 writes in 4 hours without the supervisor, with crashes, restarts and pauses of single peers.
