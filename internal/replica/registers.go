@@ -46,7 +46,7 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 		held := v.findRegisters(r.NameKey())
 		if rival := v.findRival(held, r, write.AllowsNewer); rival.Version.Sequence != 0 {
 			vote.Standing, vote.Version = message.StandingContested, rival.Version
-			return v.loadRival(rival.Key, r)
+			return v.loadRival(rival, r)
 		}
 		// A member that allows newer versions does not report them, which keeps the votes equal.
 		if write.AllowsNewer || held[record.RoleRecord].Version != r.Version() {
@@ -97,12 +97,19 @@ func (v *Replica) holdsProof(fence *record.Record) bool {
 	return stored != nil && stored.Signature == fence.Signature
 }
 
-// loadRival returns the record or promise of key, which contests r. In place of a value it returns a promise, which is
-// smaller, unless that would not contest r.
-func (v *Replica) loadRival(key keyspace.Key, r *record.Record) *record.Record {
-	rival := v.loadRecord(key)
-	if rival != nil && len(rival.Value) > 0 && (r.Role != record.RoleFence || rival.Sequence < r.Sequence) {
-		rival, _ = rival.BuildPromise(v.networkID, record.RolePromise, 0) // It fails only for a blob, which has no rival.
+// loadRival returns what proves that rival contests r. A promise does not contest a fence that it has reached.
+func (v *Replica) loadRival(rival store.Entry, r *record.Record) *record.Record {
+	if r.Role == record.RoleFence && rival.Version.Sequence >= r.Sequence {
+		return v.loadRecord(rival.Key)
 	}
-	return rival
+	return v.loadWithoutValue(rival.Key)
+}
+
+// loadWithoutValue is loadRecord, but returns the promise of a named record with a value, which is smaller.
+func (v *Replica) loadWithoutValue(key keyspace.Key) *record.Record {
+	stored := v.loadRecord(key)
+	if stored != nil && len(stored.Value) > 0 {
+		stored, _ = stored.BuildPromise(v.networkID, record.RolePromise, 0) // It fails only for a blob.
+	}
+	return stored
 }

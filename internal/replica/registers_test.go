@@ -126,6 +126,15 @@ func TestPromiseNeitherRefusesNorHidesARecord(t *testing.T) {
 	}
 }
 
+func TestReadOfTheHighestVersionGetsNoValue(t *testing.T) {
+	f := newFixture(t)
+	stored := f.signValue("name", 1)
+	f.voteOn(stored, message.WriteTerms{})
+	_, attachment := f.getReply(&message.Read{Key: stored.Key(), NeedsValue: true, IncludesPromises: true})
+	require.Equal(t, record.RolePromise, attachment.Role)
+	require.Equal(t, stored.Version(), attachment.Version())
+}
+
 func TestReaderCannotAddAPromiseOfAStoredRecord(t *testing.T) {
 	f := newFixture(t)
 	stored := f.signValue("name", 2)

@@ -127,6 +127,9 @@ func (v *Replica) voteOnRead(read *message.Read) (message.Vote, *record.Record) 
 	if !read.NeedsValue || entry.Version.Compare(read.Known) <= 0 {
 		return vote, nil
 	}
+	if read.IncludesPromises {
+		return vote, v.loadWithoutValue(entry.Key)
+	}
 	return vote, v.loadRecord(entry.Key)
 }
 
