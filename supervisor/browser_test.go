@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/supervisor"
 )
 
@@ -94,7 +95,7 @@ func TestOutageAndRecoveryInBrowser(t *testing.T) {
 	b.waitForText(`circle[transform="rotate(180)"]`, "11*: ok")
 	b.waitForText("#ranges", "10*\tok\t4 of 4")
 	b.waitForText("#counters", "Registered peers\n8")
-	b.waitForText("#builds", " +shrink\n8")
+	b.waitForText("#builds", capabilities.GetVersion()+"\n8")
 
 	d.stopPeers()
 	b.waitForText("#summary.unavailable", "Ranges: 4 unavailable.")
