@@ -41,4 +41,17 @@ The campaign hardly ever stalls adjacent ranges. A throwaway variant stalled all
 - The copies of all ranges now run at once. In seed 2 the first range was active after 142 s, and before after 122 s.
 - A recovered group gives one early order. A second recovery of its neighbour waits for the copies. So does any order of a group that has replaced over 32 members from one list.
 - Without the supervisor, each proof holds the arbiter's, about 11 kB by our estimate. Nesting used to be impossible beyond one level, so the decoder's depth limit was never reached. A proof now stops at 12 levels, and a
-  member replaces an order by a shorter one. We have not tested a chain that long.
+  member replaces an order by a shorter one.
+
+## What a model tester measured later
+
+These are simulated, and single runs. It also found that [the order could be lost](forgotten-orders.md).
+
+| Fault | Result |
+|---|---|
+| 15 adjacent groups of 7 stall without the supervisor | 12 return, 2 to 13 s apart, and the rest within 10 s of the supervisor's return |
+| The same with groups of 64, after two epochs in that outage | **Only 3 return,** not the ten that we had estimated. Each level adds 17 kB. By reading, the third is active at once, and an active group starts no epoch above 56 KiB. With the supervisor, the next ones follow 3 to 7 s apart |
+| In the first 5 s of an arbiter's recovery, its newcomers crash, restart or are cut off, or all members restart | All 40 cases recover within 102 s, and keep every write. In three, an order for a slow copy came too late |
+| Three of seven crash at 12 points each of a split to length 8 and a merge to 7 | All recover, and name the expected orderer |
+
+Letting an order exceed the 56 KiB would double the chain at most (computed), and use up the room for the arbiter's own recovery. So the limit stays, as a known issue.

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -148,4 +149,44 @@ func TestRingOfEightGroupsThatAllStallIsRecoveredWithinTwoMinutes(t *testing.T) 
 	}
 	n.WaitUntilHealthy(5 * time.Minute)
 	n.ServeFor(time.Second)
+}
+
+// Groups of seven reach ring.MaxProofNesting. Full groups reach the limit on the size first.
+func TestKnownBugLongChainOfStalledRangesWaitsForTheSupervisor(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 14, 7, 4, cluster.DisableResizes)
+	n.RunFor(time.Minute)
+	n.SupervisorHost.Kill()
+	n.AddPeers(4)
+	// All ranges but the last have the same members.
+	shared, last, spares := n.Peers[:7], n.Peers[7:14], n.Peers[14:]
+	stalled := n.WaitUntilHealthy(time.Second)
+	for index, config := range stalled {
+		members := shared
+		if index == len(stalled)-1 {
+			members = last
+		}
+		stalled[index] = n.SendDecision(config, func(next *ring.Config) { next.Members = cluster.ToMembers(members) })
+		n.RunFor(2 * time.Second)
+	}
+	stalled = stalled[:len(stalled)-1]
+	cluster.CrashPeers(shared[:3])
+	for _, config := range stalled {
+		n.SendList(config, ring.ResizeNone, spares)
+		n.RunFor(time.Second)
+	}
+	countRecovered := func() int {
+		isStalled := func(config *ring.Config) bool { return !hasRecovered(n.Peers, config) }
+		return len(slices.DeleteFunc(slices.Clone(stalled), isStalled))
+	}
+	n.RunFor(3 * time.Minute)
+	knownbug.ExpectFailure(t, "recovered ranges", func(t require.TestingT) {
+		require.Equal(t, len(stalled), countRecovered(), "recovered ranges")
+	}, func() {
+		require.Equal(t, ring.MaxProofNesting, countRecovered())
+		n.RestartSupervisor()
+		n.WaitUntil(time.Minute, func() bool { return countRecovered() == len(stalled) })
+		n.RunFor(10 * time.Second)
+		n.RequireAllSaved()
+	})
 }
