@@ -1,12 +1,14 @@
 package collection_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
@@ -32,7 +34,8 @@ func TestWriteReplacesBusyForwardersWithinItsFirstRound(t *testing.T) {
 	members := c.AddMembers(64)
 	static.PutBehindNAT(members[:44]...)
 	proof := c.StartGroup("*", 1, members)
-	refusalCounts, probeCount := map[*static.Peer]int{}, 0
+	// The promise and the record are separate calls, and each may ask a busy forwarder once.
+	refusalCounts, probeCount := map[*static.Peer]*[record.RoleCount]int{}, 0
 	for _, monitor := range members[44:] {
 		monitor.Intercept = func(request *rpc.Request) bool {
 			write, isWrite := request.Message.(*message.Write)
@@ -42,9 +45,12 @@ func TestWriteReplacesBusyForwardersWithinItsFirstRound(t *testing.T) {
 			if write.Forward.Count() <= 1 {
 				probeCount++
 			}
-			isBusy := refusalCounts[monitor] > 0 || len(refusalCounts) < busyCount
+			if refusalCounts[monitor] == nil && len(refusalCounts) < busyCount {
+				refusalCounts[monitor] = new([record.RoleCount]int)
+			}
+			isBusy := refusalCounts[monitor] != nil
 			if isBusy {
-				refusalCounts[monitor]++
+				refusalCounts[monitor][write.Records[0].Role]++
 				request.Reply(&message.Busy{})
 			}
 			return isBusy
@@ -52,7 +58,8 @@ func TestWriteReplacesBusyForwardersWithinItsFirstRound(t *testing.T) {
 	}
 	require.NoError(t, c.Write(c.AddReader(proof), c.SignValue("presence", 1)))
 	require.Zero(t, probeCount, "a later round starts with probes")
-	for _, refusalCount := range refusalCounts {
-		require.Equal(t, 1, refusalCount)
+	require.Len(t, refusalCounts, busyCount)
+	for _, counts := range refusalCounts {
+		require.Equal(t, 1, slices.Max(counts[:]))
 	}
 }

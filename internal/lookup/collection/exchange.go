@@ -127,7 +127,6 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 	case *message.Busy:
 		// An honest forwarder refuses a read before it votes.
 		x.isRefused, x.isClosed = !x.hasVoted || c.policy.isBroadcast, true
-		x.noteBusyForwarder()
 	default:
 		if errors.Is(err, rpc.ErrTimeout) && !x.hasVoted && !x.isRefused {
 			c.collector.ranker.AddOutcome(x.receiver.ID, false)
@@ -145,17 +144,6 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		onFirstReply(isHint && len(hint.Aggregators) > 0)
 	}
 	c.Advance()
-}
-
-func (x *exchange) noteBusyForwarder() {
-	c := x.call
-	if !c.policy.isBroadcast || c.target == nil {
-		return
-	}
-	limits, now := c.collector.openRange(c.target.Route), c.collector.env.Now()
-	if slot := c.target.Config().FindSlot(x.receiver.ID); slot >= 0 {
-		limits.busy, limits.refusedAt = limits.listBusy(now).With(slot), now
-	}
 }
 
 func (x *exchange) addOwnVote(vote message.Vote, attachment *record.Record) {
