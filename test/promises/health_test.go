@@ -16,6 +16,7 @@ const maxDetectionDelay = time.Minute
 
 func TestUnavailableRangeShowsInProduction(t *testing.T) {
 	slowtest.Skip(t)
+	skipUnlessProduction(t)
 	r := prepareProductionRun(t)
 	r.startDaemons()
 	r.waitUntilHealed()

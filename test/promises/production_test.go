@@ -189,11 +189,13 @@ func (r *productionRun) listFaults() []fault {
 	}
 }
 
-// prepareProductionRun skips the test unless the environment enables it.
-func prepareProductionRun(t *testing.T) *productionRun {
+func skipUnlessProduction(t *testing.T) {
 	if os.Getenv("POLLEN_PROMISE_PRODUCTION") == "" {
 		t.Skip("set POLLEN_PROMISE_PRODUCTION=1")
 	}
+}
+
+func prepareProductionRun(t *testing.T) *productionRun {
 	n := prepareNetwork(t, productionGroupSize)
 	n.maxVacancyCount = 3
 	return &productionRun{run: newRun(n), host: chooseHost()}
@@ -204,8 +206,9 @@ func chooseHost() string { return fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), r
 
 func TestPromisesHoldInProduction(t *testing.T) {
 	slowtest.Skip(t)
-	r := prepareProductionRun(t)
+	skipUnlessProduction(t)
 	goClientPath, packagePath := buildLibraries(t)
+	r := prepareProductionRun(t)
 	r.startDaemons()
 	r.waitUntilHealed()
 	r.startLibraries(goClientPath, packagePath)
