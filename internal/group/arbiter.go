@@ -56,7 +56,7 @@ func (m *membership) deriveOrder(isStrict bool) *ring.Config {
 	if order == nil {
 		return nil
 	}
-	next := draftSuccessor(m.config, ring.OriginChange)
+	next := draftSuccessor(m.config)
 	next.Order = order
 	return next
 }

@@ -9,10 +9,10 @@ import (
 )
 
 // draftSuccessor returns the next epoch of current with the same members.
-func draftSuccessor(current *ring.Config, origin ring.Origin) *ring.Config {
+func draftSuccessor(current *ring.Config) *ring.Config {
 	next := *current
 	next.Epoch++
-	next.Origin = origin
+	next.Origin = ring.OriginChange
 	next.Predecessors = []ring.Hash{current.Hash()}
 	next.Members = slices.Clone(current.Members)
 	next.SetVoidOrders(nil)
@@ -58,7 +58,7 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 
 // fillVacancies is assignSlots without ending a term or changing the size.
 func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
-	a := &assignment{next: draftSuccessor(current, ring.OriginChange), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
+	a := &assignment{next: draftSuccessor(current), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
 	for _, move := range proposal.Moves {
 		member := &a.next.Members[move.Slot]
 		member.Address, member.IsTranslated = move.Address, move.IsTranslated

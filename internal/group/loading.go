@@ -62,7 +62,7 @@ func (m *membership) deriveOpen(proposal *message.Proposal) *ring.Config {
 	if !m.isOpenSignature(proposal.OpenSignature) {
 		return nil
 	}
-	next := draftSuccessor(m.config, ring.OriginChange)
+	next := draftSuccessor(m.config)
 	next.SetLoading(false)
 	return next
 }

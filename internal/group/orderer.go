@@ -32,7 +32,7 @@ func deriveOrdererChange(current *ring.Config, network *ring.Network, offered ri
 	if isNamed && named == expected {
 		return nil
 	}
-	next := draftSuccessor(current, ring.OriginChange)
+	next := draftSuccessor(current)
 	next.SetOrderer(expected)
 	return next
 }

@@ -175,7 +175,7 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 	if !m.allowsResize(transition) || transition == message.TransitionMerge && !m.canMerge() {
 		return nil
 	}
-	next := draftSuccessor(m.config, ring.OriginChange)
+	next := draftSuccessor(m.config)
 	switch transition {
 	case message.TransitionSplit:
 		next.Origin, next.Prefix = ring.OriginSplit, next.Prefix.Extend(0, 1)
