@@ -66,3 +66,7 @@ Real processes on tmpfs, with local timing. The checker tests freshness, the ord
 
 A group of 16 that was paused, and ran briefly or in a partition during the wait of a discard, saved no write that was lost (three offsets). The move, the restore and the repair worked as the manual
 describes them. On virtual time, groups of 4, 7 and 16 saved all 2,880 writes in 4 hours without the supervisor, with crashes, restarts and pauses of single peers.
+In 40 seeds of a reset at a random moment around a recovery from 6 of 10 members, two of which colluded, no saved write was lost.
+
+After the fixes, at d9e65c9, 12 more resets under faults (7,496 operations) and 500 campaign seeds from 770001 had no failure. One run is unexplained: the command read all 16 members
+of a group that the script had meant to cut off, and kept their records. Three repetitions with packet counters showed no leak in the filter.
