@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 )
 
 const outcomeCancelled = "cancelled"
@@ -27,9 +28,9 @@ type Bucket struct {
 }
 
 // measureRead is read for a lookup that counts in Status.Lookups.
-func (c *Client) measureRead(ctx context.Context, key keyspace.Key) (*Record, error) {
+func (c *Client) measureRead(ctx context.Context, key keyspace.Key, options lookup.GetOptions) (*Record, error) {
 	startedAt := time.Now()
-	found, err := c.read(ctx, key)
+	found, err := c.read(ctx, key, options)
 	outcome := Result{Err: err}.Outcome()
 	if errors.Is(err, context.Canceled) {
 		outcome = outcomeCancelled

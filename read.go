@@ -70,7 +70,7 @@ func (c *Client) Get(ctx context.Context, address Address) (*Record, error) {
 	if err := record.ValidateName(address.Name); err != nil {
 		return nil, wrapError("get", address, err)
 	}
-	found, err := c.measureRead(ctx, address.deriveKey())
+	found, err := c.measureRead(ctx, address.deriveKey(), lookup.GetOptions{})
 	return found, wrapError("get", address, err)
 }
 
@@ -99,14 +99,15 @@ func (c *Client) GetBlob(ctx context.Context, owner Owner, valueHash Hash) (*Rec
 
 // GetBlobAt returns the blob at address, or ErrExpired once the expiry in address has passed.
 func (c *Client) GetBlobAt(ctx context.Context, address BlobAddress) (*Record, error) {
-	found, err := c.measureRead(ctx, record.DeriveBlobKey(identity.ID(address.Owner), address.ValueHash, encodeExpiry(address.ExpiresAt)))
+	key := record.DeriveBlobKey(identity.ID(address.Owner), address.ValueHash, encodeExpiry(address.ExpiresAt))
+	found, err := c.measureRead(ctx, key, lookup.GetOptions{NeedsNoQuorum: address.ExpiresAt.IsZero()})
 	return found, wrapError("get blob", address, err)
 }
 
-func (c *Client) read(ctx context.Context, key keyspace.Key) (*Record, error) {
+func (c *Client) read(ctx context.Context, key keyspace.Key, options lookup.GetOptions) (*Record, error) {
 	ctx, timeout, cancel := limitContext(ctx)
 	defer cancel()
-	options := lookup.GetOptions{Timeout: timeout}
+	options.Timeout = timeout
 	if trace := findTracer(ctx); trace != nil {
 		var disable func()
 		options.Trace, disable = makeRevocable(trace)

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/transport"
@@ -93,7 +94,7 @@ func (c *Client) Status() (status Status, err error) {
 func (c *Client) Ping(ctx context.Context) error {
 	var key keyspace.Key
 	_, _ = rand.Read(key[:]) // It never returns an error.
-	if _, err := c.read(ctx, key); !isAnswered(err) {
+	if _, err := c.read(ctx, key, lookup.GetOptions{}); !isAnswered(err) {
 		return wrapError("look up", "a random key", err)
 	}
 	return nil

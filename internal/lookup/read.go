@@ -26,6 +26,8 @@ type GetOptions struct {
 	Timeout time.Duration
 	// Trace, if set, receives each step. The read is then not shared with other Get calls.
 	Trace func(tracing.Event)
+	// NeedsNoQuorum says that the key is that of a blob without an expiry, which any one member can supply.
+	NeedsNoQuorum bool
 
 	// ignored, unless it is zero, makes the read discard that version and newer ones. It is then not shared.
 	ignored record.Version
@@ -96,13 +98,16 @@ func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(ob
 		err := fmt.Errorf("%w: key %.8s: %d reads are already in progress", ErrUnavailable, key, maxReads)
 		return c.env.After(0, func() { onDone(observation{GetResult: GetResult{Err: err}}) })
 	}
+	var r *read
 	if options.Trace != nil || options.ignored.Sequence != 0 {
-		r := c.newRead(key, timeout, tracing.New(c.env, options.Trace))
+		r = c.newRead(key, timeout, tracing.New(c.env, options.Trace))
 		r.held.Ignored = options.ignored
 		r.startAfter(0)
-		return r.addWaiter(timeout, onDone)
+	} else {
+		r = c.findSharedRead(key, timeout)
 	}
-	return c.findSharedRead(key, timeout).addWaiter(timeout, onDone)
+	r.call.NeedsNoQuorum = options.NeedsNoQuorum
+	return r.addWaiter(timeout, onDone)
 }
 
 // newRead returns a read of key that lasts until it ends or its last waiter is removed.

@@ -76,6 +76,22 @@ type roundResult struct {
 
 // start runs r, whose client, write and callbacks are set. The caller holds its part of the write window.
 func (r *round) start(deadline time.Duration) {
+	// A fence follows a read anyway.
+	first := r.write.Records[0]
+	if first.Role != record.RolePromise || !r.client.collector.HasFailedReads(first.NameKey()) {
+		r.startCall(deadline)
+		return
+	}
+	r.call = r.client.probeQuorum(first.NameKey(), deadline, func(err error) {
+		if err != nil {
+			r.onDone(roundResult{err: err})
+		} else {
+			r.startCall(deadline)
+		}
+	})
+}
+
+func (r *round) startCall(deadline time.Duration) {
 	r.startedAt, r.expectedLatency, r.contested = r.client.readClocks(), r.client.writeLatency, nil
 	first := r.write.Records[0]
 	r.call = r.client.collector.NewCall(r, first.NameKey(), deadline, nil)

@@ -85,7 +85,9 @@ type Call struct {
 	OnHint func(from ring.Contact, hint *message.KeyHot, isDelegated bool)
 	// IsPrepared says that the members have accepted the first round of the write, which then precedes new writes.
 	IsPrepared bool
-	nonce      [8]byte
+	// NeedsNoQuorum says that the value alone can end the read, which then never postpones the request for it.
+	NeedsNoQuorum bool
+	nonce         [8]byte
 	// digest is that of the queries. It is set when the first one is built.
 	digest ring.Hash
 

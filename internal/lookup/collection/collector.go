@@ -17,7 +17,6 @@ import (
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/lru"
 	"pollen.example/pollen/internal/ratelimit"
-	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/tracing"
@@ -65,18 +64,6 @@ type rangeLimits struct {
 	hedges ratelimit.Bucket
 	// failedAt is when a read last ended a round without a quorum, or zero.
 	failedAt time.Duration
-	// busy holds the forwarders that have refused a write, with less than busyMemory between two refusals.
-	// refusedAt is the time of the latest.
-	busy      ring.Slots
-	refusedAt time.Duration
-}
-
-// listBusy returns the forwarders that the next write avoids, such as the record that follows a promise.
-func (l *rangeLimits) listBusy(now time.Duration) ring.Slots {
-	if !env.IsRecent(l.refusedAt, now, busyMemory) {
-		return 0
-	}
-	return l.busy
 }
 
 func (c *Collector) openRange(route *routing.Route) *rangeLimits {
@@ -86,6 +73,12 @@ func (c *Collector) openRange(route *routing.Route) *rangeLimits {
 		c.ranges.Add(route.Config.Prefix, limits)
 	}
 	return limits
+}
+
+// HasFailedReads reports whether a round of a read has recently ended without a quorum in the range of key.
+func (c *Collector) HasFailedReads(key keyspace.Key) bool {
+	route := c.router.FindRoute(key)
+	return route != nil && c.hasFailedRecently(route)
 }
 
 func (c *Collector) hasFailedRecently(route *routing.Route) bool {

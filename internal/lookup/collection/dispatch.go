@@ -19,8 +19,6 @@ const (
 	windowStep      = 8
 	// For failureMemory after a failed round, a new read of that range starts with such probes too.
 	failureMemory = 5 * time.Second
-	// For busyMemory after a refusal, other writes to that range prefer other forwarders.
-	busyMemory = time.Second
 	// ForwarderFanout is the number of members for each forwarder. A writer uploads 8 copies to a
 	// full group, and two forwarders can fail without a hedge.
 	ForwarderFanout = 8
@@ -105,16 +103,12 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 	} else if c.policy.isBroadcast && 2*chosen.Count() > ForwarderFanout {
 		indirect = chosen
 	}
-	busy := c.collector.openRange(t.Route).listBusy(c.collector.env.Now())
 	forwarders := c.rankForwarders(t.Config().Monitors(), func(slot int) (penalty time.Duration) {
 		if !c.collector.ranker.HasForwarded(t.Config().Members[slot].ID) {
 			penalty = fanout.Penalty + t.computeReusePenalty(slot)
 		}
 		if !useful.Has(slot) {
 			penalty += fanout.Penalty / 2
-		}
-		if c.policy.isBroadcast && busy.Has(slot) {
-			penalty += fanout.Penalty
 		}
 		if c.policy.isBroadcast {
 			penalty += time.Duration(c.countUndeliveredShares(t.Config().Members[slot].ID)) * 2 * fanout.Penalty
@@ -130,7 +124,7 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 	forwardedCount := 0
 	for slot := range chosen.All() {
 		if !indirect.Has(slot) || len(forwarders) == 0 {
-			c.askSlot(slot, assignment{needsValue: len(c.exchanges) == 0})
+			c.askSlot(slot, assignment{needsValue: len(c.exchanges) == 0 && !c.postponesValue()})
 			continue
 		}
 		a := &assignments[forwardedCount%len(forwarders)]

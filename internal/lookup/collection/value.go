@@ -28,6 +28,14 @@ func (c *Call) FetchValue(held *quorum.Candidates) {
 	if newer == 0 || isEarly && !t.IsQuorum(t.Voted()) {
 		return
 	}
+	count := valueSourceCount
+	// Votes that are of no use without their record would keep the call from asking further members.
+	if c.postponesValue() && newer&^c.operation.ListUseful(t) == 0 {
+		if !t.IsQuorum(t.Voted()) {
+			return
+		}
+		count = 1
+	}
 	common := t.FindCommonVersion()
 	for _, x := range c.exchanges {
 		// A request for a rare version may have gone to a faulty member, and must not delay the others.
@@ -38,13 +46,17 @@ func (c *Call) FetchValue(held *quorum.Candidates) {
 		}
 	}
 	sources := c.rankValueSources(newer, common, held.Pruned.Version)
-	for _, slot := range sources[:min(len(sources), valueSourceCount)] {
+	for _, slot := range sources[:min(len(sources), count)] {
 		id := t.Config().Members[slot].ID
 		c.valueSources[id] = c.round + 1
 		c.Trace.Emit(tracing.Query, id, "request sequence %d", t.GetVote(slot).Version.Sequence)
 		c.send(t.Config().Contact(slot), assignment{needsValue: true})
 	}
 }
+
+// postponesValue reports whether c asks for the value only after a quorum of votes, and then one member at a time. In a
+// range with failed rounds, the values of reads that never get a quorum would take a quarter of the members' upload.
+func (c *Call) postponesValue() bool { return c.target.isProbing && !c.NeedsNoQuorum }
 
 // rankValueSources returns the voters that were not asked in this round. Those of the most
 // common version come first, unless they can only repeat a pruned record.

@@ -88,7 +88,7 @@ func TestSaturatedGroupReplacesItsDeadMembers(t *testing.T) {
 	require.True(t, result.Check.Passed(), result.Check.Examples)
 }
 
-// A put asks for the time and reads before it writes. A blob is only written.
+// A put has a prepare before it writes. A blob is only written.
 func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 	slowtest.Skip(t)
 	for name, isBlob := range map[string]bool{"puts": false, "blobs": true} {
@@ -109,13 +109,21 @@ func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 }
 
 // This is twice the puts of TestSaturatedGroupKeepsSavingWrites, and ten times its lookups.
-func TestKnownBugHeavierOverloadSavesFewerPuts(t *testing.T) {
+func TestHeavierOverloadOfPutsLeavesCapacityForPutsAndLookups(t *testing.T) {
 	slowtest.Skip(t)
-	result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
-		s.Events, s.Load.LookupRate, s.Load.WriteRate = s.Events[:1], 0.01, 0.06
-	})
-	require.True(t, result.Check.Passed(), result.Check.Examples)
-	knownbug.ExpectMiss(t, "share of saved puts", float64(result.Writes.SuccessShare), 0.015, 0.006)
+	t.Parallel()
+	const seedCount = 3
+	var lookupShare float64
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		result := simulateOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
+			s.Seed, s.Events, s.Load.LookupRate, s.Load.WriteRate = seed, s.Events[:1], 0.01, 0.06
+		})
+		t.Logf("seed %d: shares of saved puts and of lookups: %v, %v", seed, result.Writes.SuccessShare, result.Lookups.SuccessShare)
+		require.True(t, result.Check.Passed(), result.Check.Examples)
+		require.GreaterOrEqual(t, float64(result.Writes.SuccessShare), 0.015, "share of saved puts with seed %d", seed)
+		lookupShare += float64(result.Lookups.SuccessShare) / seedCount
+	}
+	require.Greater(t, lookupShare, 0.09, "mean share of successful lookups")
 }
 
 // 9 of the 16 members crash within 90 s. With free computation, the group replaces them in time.
