@@ -3,6 +3,7 @@ package group
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -75,12 +76,14 @@ func (g *Manager) requestSupervisorLease() {
 		return
 	}
 	acceptReply := g.StartLeaseRequest()
-	g.callForLease(g.network.Supervisor, keyspace.Prefix{}, acceptReply)
+	g.callForLease(g.network.Supervisor, keyspace.Prefix{}, callTimeout, acceptReply)
 }
 
-func (s *services) callForLease(to ring.Contact, prefix keyspace.Prefix, onReply func(*message.WriteLeaseReply)) {
-	request, options := &message.WriteLeaseRequest{Prefix: prefix}, rpc.CallOptions{Timeout: callTimeout}
-	rpc.Call(s.transport, to, request, options, func(reply *message.WriteLeaseReply, err error) {
+func (s *services) callForLease(
+	to ring.Contact, prefix keyspace.Prefix, timeout time.Duration, onReply func(*message.WriteLeaseReply),
+) env.Cancel {
+	request, options := &message.WriteLeaseRequest{Prefix: prefix}, rpc.CallOptions{Timeout: timeout}
+	return rpc.Call(s.transport, to, request, options, func(reply *message.WriteLeaseReply, err error) {
 		if err == nil {
 			onReply(reply)
 		}
@@ -105,10 +108,12 @@ func (m *membership) requestMemberLeases() {
 	m.requestGroupLease(m.config, m.config.Prefix)
 }
 
-// requestGroupLease needs the grants of more than FaultLimit members of config, of which one is honest.
+// requestGroupLease needs the grants of more than FaultLimit members of config, of which one is honest. It waits
+// for them longer than the failure detector would, so that slow or lossy links alone do not end a lease.
 func (s *services) requestGroupLease(config *ring.Config, prefix keyspace.Prefix) {
 	request, others := s.leases.StartRequest(), s.listOtherSlots(config)
 	grantCount, isComplete := 0, false
+	var cancelCalls []env.Cancel
 	countGrants := func() {
 		requiredCount := config.FaultLimit() + 1
 		if others != config.AllSlots() && s.leases.Covers(prefix, 0) {
@@ -118,16 +123,20 @@ func (s *services) requestGroupLease(config *ring.Config, prefix keyspace.Prefix
 		if !isComplete && grantCount >= requiredCount {
 			isComplete = true
 			s.leases.Add(request, prefix)
+			for _, cancel := range cancelCalls {
+				cancel()
+			}
+		}
+	}
+	handleReply := func(reply *message.WriteLeaseReply) {
+		if s.isUsableGrant(reply) {
+			grantCount++
+			countGrants()
 		}
 	}
 	countGrants()
 	for slot := range others.All() {
-		s.callForLease(config.Contact(slot), prefix, func(reply *message.WriteLeaseReply) {
-			if s.isUsableGrant(reply) {
-				grantCount++
-				countGrants()
-			}
-		})
+		cancelCalls = append(cancelCalls, s.callForLease(config.Contact(slot), prefix, s.timing.pause, handleReply))
 	}
 }
 
