@@ -15,7 +15,8 @@
  * LIFETIME   lets a put sign again after a successful prepare, to correct its expiry.
  * COALESCE   lets a put succeed for an earlier one too, whose record has the sequence below and is never sent.
  * STRICT     publishes each conditional record without if_newer=succeed, so that the tie property applies to it.
- * IDENTICAL  gives the conditional records of all writers one hash. Their fences differ by the writer's salt.
+ * IDENTICAL  gives the conditional records of all writers one hash. Their fences differ by the writer's salt. That
+ *            holds for one handoff, so a conditional write that spans two has an unknown outcome.
  *
  * Checked:
  *   order        A sent record outranks every other record that was sent before its call began, saved or not.
@@ -372,6 +373,9 @@ write:	atomic {
 #endif
 		record[m] = MAX(record[m], version);
 		drop_covered();
+#if defined(IDENTICAL) && !defined(WEAK_SEND_IGNORES_SALT)
+		is_refused = is_refused || call == CONDITIONAL && fence[m] == version && salt[m] != _pid;
+#endif
 		if
 #if defined(WEAK_CONDITIONAL_BELOW_PROMISE)
 		:: call == PUBLISH -> is_refused = is_refused || TOP(m) != version
@@ -499,6 +503,11 @@ active proctype handoff() {
 		:: first = 0; second = 2
 		:: first = 1; second = 2
 		fi;
+#ifdef IDENTICAL
+		/* Equal fences have one version, so the successor copies that of any writer. */
+		select(cursor : 0 .. WRITERS - 1);
+		salt[0] = cursor; salt[1] = cursor; salt[2] = cursor; cursor = 0;
+#endif
 		record[0] = MAX(record[first], record[second]);
 		promise[0] = MAX(promise[first], promise[second]);
 		fence[0] = MAX(fence[first], fence[second]);

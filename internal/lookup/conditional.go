@@ -3,11 +3,15 @@ package lookup
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 )
 
 // A conditional write reads its base and the highest promise, has a quorum accept its fence above both, and sends its
@@ -93,7 +97,8 @@ func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
 		w.backOff()
 	case w.sign(extraStep):
 		terms := message.WriteTerms{Yields: yields, Seen: seen, Base: baseVersion, NeedsTime: !yields}
-		w.startRound(w.newPrepare(record.RoleFence, terms, w.handleFence))
+		w.fence = w.newPrepare(record.RoleFence, terms, w.handleFence)
+		w.startRound(w.fence)
 	}
 }
 
@@ -111,6 +116,9 @@ func (w *keyWrite) handleFence(result roundResult) {
 	newer := result.base
 	// Few members may hold it. Later reads must still return it, or each attempt would begin with the older base.
 	w.client.cache.remember(observation{GetResult: GetResult{Record: newer}})
+	if result.err == nil {
+		w.fenceConfig = w.fence.findAcceptingConfig()
+	}
 	switch {
 	case errors.Is(result.err, errContested) || errors.Is(result.err, errEarlierEra) && w.last.owner != nil:
 		w.backOff()
@@ -133,6 +141,26 @@ func (w *keyWrite) handleFence(result roundResult) {
 			w.send()
 		}
 	}
+}
+
+// checkFenceAge fails if the votes of the successful round sent prove nothing about the fence. Equal fences of two devices
+// have one version, so a new member copies either. The votes reveal that, unless a second handoff has undone it.
+func (w *keyWrite) checkFenceAge(sent *round) error {
+	if w.fence == nil {
+		return nil
+	}
+	first, last := w.fenceConfig, sent.findAcceptingConfig()
+	if last.Epoch <= first.Epoch+1 {
+		return nil
+	}
+	return fmt.Errorf("%w: the group changed from %s to %s during a conditional write", ErrUnavailable, first.Ref, last.Ref)
+}
+
+// findAcceptingConfig returns the configuration whose quorum has accepted r, during the callback of its success.
+func (r *round) findAcceptingConfig() *ring.Config {
+	tallies := r.call.ListTallies()
+	index := slices.IndexFunc(tallies, func(t *collection.Tally) bool { return t.IsDecisive(r.listAccepting(t)) })
+	return tallies[index].Config()
 }
 
 // backOff starts another attempt after a random delay. It leaves the write window meanwhile, so that it blocks no other name.

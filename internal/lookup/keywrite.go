@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 )
 
 // maxExpiryError is the error of a guessed expiry that causes no second prepare. The votes have whole seconds.
@@ -35,6 +36,9 @@ type keyWrite struct {
 	time      timeSample
 	signedAt  timeSample
 	conflicts conflictState
+	// fence is the latest prepare of a conditional write, or nil, and fenceConfig where it was accepted.
+	fence       *round
+	fenceConfig *ring.Config
 
 	releaseWindow     func(succeeded bool)
 	cancelStep        env.Cancel
@@ -220,6 +224,9 @@ func (w *keyWrite) send() {
 	// Of two records that applications have given one sequence, only one may be saved, with a condition or without.
 	allowsNewer := w.last.owner != nil || options.AllowsNewer
 	terms := message.WriteTerms{AllowsNewer: allowsNewer, NeedsTime: options.RequiresLive && w.signed.ExpiresAt != 0}
+	if w.fence != nil {
+		terms.FenceProof = w.fence.write.Records[0].Signature
+	}
 	r := &round{client: c, write: message.Write{Records: []*record.Record{w.signed}, WriteTerms: terms}}
 	if options.RequiresLive {
 		r.liveTime = w.time
@@ -234,7 +241,7 @@ func (w *keyWrite) send() {
 			return
 		}
 		c.rememberSaved(w.signed)
-		w.queue.finishWrite(c.checkExpiry(w.signed, options, result.time))
+		w.queue.finishWrite(cmp.Or(c.checkExpiry(w.signed, options, result.time), w.checkFenceAge(r)))
 	}
 	w.startRound(r)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -113,4 +114,61 @@ func TestReadReturnsNoOlderVersionThanAFailedConditionHasSeen(t *testing.T) {
 	require.ErrorIs(t, runPut(c, writer, record.Record{Name: base.Name}, requireVersion(base)).err, errChanged)
 	static.Corrupt(members[:1], static.ClaimRecord(base))
 	c.RequireRecord(writer, failed)
+}
+
+// Equal fences have one version, so a new member may copy that of the device which has lost. The winner's record is late.
+func TestOnlyOneOfTwoDevicesSavesEqualConditionalRecordsAcrossHandoffs(t *testing.T) {
+	for _, handoffCount := range []uint64{1, 2} {
+		c := static.New(t)
+		members, signed := c.AddMembers(4), c.SignValue("counter", 1)
+		proof := c.StartGroup("*", 1, members)
+		winner, loser := c.AddReader(proof), c.AddReader(proof)
+		// The first member receives only the fence of loser, and the others only that of winner.
+		fences := map[*static.Peer]*record.Record{}
+		for index, p := range members {
+			p.Intercept = func(request *rpc.Request) bool {
+				fence := getFence(request.Message)
+				if write, isWrite := request.Message.(*message.Write); isWrite && write.IsForwarded() || fence == nil {
+					return isWrite
+				}
+				device := loser
+				if request.From == winner.Endpoint.Self() {
+					device = winner
+				}
+				fences[device] = fence
+				return (index == 0) != (device == loser)
+			}
+		}
+		results := map[*static.Peer]error{}
+		startWrite := func(device *static.Peer, timeout time.Duration) {
+			options := requireVersion(nil)
+			options.Timeout = timeout
+			device.Client.Write([]*record.Record{signed}, options, func(err error) { results[device] = err })
+		}
+		startWrite(winner, time.Minute)
+		startWrite(loser, 5*time.Second)
+		c.RunFor(6 * time.Second)
+		require.NotErrorIs(t, results[loser], lookup.ErrOutcomeUnknown)
+		winner.Suspend()
+		handOff := func(epoch uint64, copied ...*record.Record) {
+			static.RemoveMemberships(proof, members)
+			members = c.AddMembers(4)
+			for _, r := range copied {
+				c.StoreRecord(r, members)
+			}
+			proof = c.StartGroup("*", epoch, members)
+			winner.Router.Add(proof)
+			loser.Router.Add(proof)
+		}
+		handOff(2, fences[loser])
+		startWrite(loser, time.Minute)
+		c.RunFor(5 * time.Second)
+		require.NoError(t, results[loser])
+		if handoffCount == 2 {
+			handOff(3, fences[winner], signed)
+		}
+		winner.Resume()
+		require.True(t, c.RunUntil(time.Minute, func() bool { return len(results) == 2 }))
+		require.ErrorIs(t, results[winner], lookup.ErrOutcomeUnknown, "%d handoffs", handoffCount)
+	}
 }

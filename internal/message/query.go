@@ -166,13 +166,20 @@ type WriteTerms struct {
 	Seen   record.Version
 	// Base is the record that the sender of a fence holds. A member that accepts the fence attaches a newer one.
 	Base record.Version
+	// FenceProof is the signature in the fence of a conditional record, or zero. Another fence of that version contests it.
+	FenceProof identity.Signature
 }
 
 // Code implements wire.Value.
 func (t *WriteTerms) Code(c *wire.Codec) {
-	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields)
+	hasFenceProof := t.FenceProof != identity.Signature{}
+	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields, &hasFenceProof)
 	t.Seen.Code(c)
 	t.Base.Code(c)
+	if hasFenceProof {
+		t.FenceProof.Code(c)
+		c.Require(t.FenceProof != identity.Signature{}, "proof of the fence is zero")
+	}
 }
 
 // CopyWithHeader implements Query.
@@ -204,6 +211,8 @@ func (m *Write) FindContested(rival *record.Record) int {
 		case own.Role == record.RoleFence:
 			isHigher := rival.Role != record.RolePromise && rival.Sequence >= own.Sequence
 			return (isHigher || m.Yields && version.Compare(m.Seen) > 0) && rival.Signature != own.Signature
+		case rival.Role == record.RoleFence && version == own.Version() && m.FenceProof != identity.Signature{}:
+			return rival.Signature != m.FenceProof
 		case m.AllowsNewer:
 			return rival.Role == record.RoleFence && version.Compare(own.Version()) > 0 ||
 				own.Role == record.RolePromise && version.IsRevocation()

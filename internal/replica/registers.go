@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -44,7 +45,7 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 	}
 	for _, r := range write.Records {
 		held := v.findRegisters(r.NameKey())
-		if rival := v.findRival(held, r, write.AllowsNewer); rival.Version.Sequence != 0 {
+		if rival := v.findRival(held, r, write.WriteTerms); rival.Version.Sequence != 0 {
 			vote.Standing, vote.Version = message.StandingContested, rival.Version
 			return v.loadRival(rival, r)
 		}
@@ -64,7 +65,7 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 
 // findRival returns the entry that contests r, which the store has merged, or a zero one. message.Write.FindContested
 // recognizes its record.
-func (v *Replica) findRival(held registers, r *record.Record, allowsNewer bool) store.Entry {
+func (v *Replica) findRival(held registers, r *record.Record, terms message.WriteTerms) store.Entry {
 	version, stored, fence, highest := r.Version(), held[record.RoleRecord], held[record.RoleFence], held.findHighest()
 	isTieOrOlder := stored.Version.Sequence >= r.Sequence && stored.Version != version
 	switch {
@@ -74,14 +75,16 @@ func (v *Replica) findRival(held registers, r *record.Record, allowsNewer bool) 
 	case r.Role == record.RoleFence && fence.Version.Compare(version) < 0:
 		// The member has yielded.
 		return highest
-	case r.Role == record.RoleFence && (fence.Version != version || !v.holdsProof(r)):
+	case r.Role == record.RoleFence && (fence.Version != version || !v.holdsProof(fence.Key, r.Signature)):
 		return fence
 	case r.Role == record.RoleFence:
-	case allowsNewer && r.Role == record.RolePromise && stored.Version.IsRevocation():
-		return stored
-	case allowsNewer && fence.Version.Compare(version) > 0:
+	case terms.FenceProof != identity.Signature{} && fence.Version == version && !v.holdsProof(fence.Key, terms.FenceProof):
 		return fence
-	case allowsNewer:
+	case terms.AllowsNewer && r.Role == record.RolePromise && stored.Version.IsRevocation():
+		return stored
+	case terms.AllowsNewer && fence.Version.Compare(version) > 0:
+		return fence
+	case terms.AllowsNewer:
 	case highest.Version != version:
 		return highest
 	case isTieOrOlder:
@@ -90,11 +93,11 @@ func (v *Replica) findRival(held registers, r *record.Record, allowsNewer bool) 
 	return store.Entry{}
 }
 
-// holdsProof reports whether the stored fence with the version of fence is that of the same writer. Two devices can
+// holdsProof reports whether the stored fence of key is that of the writer that has made proof. Two devices can
 // sign equal records, such as the next value of a counter, and their fences then differ only by their salts.
-func (v *Replica) holdsProof(fence *record.Record) bool {
-	stored := v.loadRecord(fence.Key())
-	return stored != nil && stored.Signature == fence.Signature
+func (v *Replica) holdsProof(key keyspace.Key, proof identity.Signature) bool {
+	stored := v.loadRecord(key)
+	return stored != nil && stored.Signature == proof
 }
 
 // loadRival returns what proves that rival contests r. A promise does not contest a fence that it has reached.
