@@ -68,4 +68,4 @@ broadcast. Now every put starts one, and the promises that reach only some membe
 | The same, at the level that is refused first | 17%, 0.1% | 0%, 0% |
 | Direct prepares, and no accelerated repair | 6.2%, 8.2% | 11%, 11% |
 
-The second seed collapses even if no write is saved, so scattered promises probably also delay the handoff that replaces dead members. That was not traced.
+The second seed collapses even if no write is saved, so scattered promises probably also delay the handoff that replaces dead members. That was not traced. [A later change](writes-displace-lookups.md) restored most of the lookups.
