@@ -61,7 +61,6 @@ func TestCheckerFlagsABuildWithTooSmallAQuorum(t *testing.T) {
 	directory := t.TempDir()
 	historyPath := filepath.Join(directory, "history.jsonl")
 	mutant := buildMutant(t, "internal/ring/config.go", "2*c.Size()/3 + 1", "1")
-	// The mutation does not reach the threshold of certificates.
 	runAndExpect(t, exitFailure, mutant, "run", colluderScenario, "--dir", directory)
 	runAndExpect(t, exitFailure, testnetPath, "check", historyPath)
 	result, err := check.File(historyPath)

@@ -5,25 +5,15 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/capabilities"
+	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )
 
 const (
-	// peerThreadCount covers the event loop. Disk calls block on threads of their own, and a second
-	// processor only adds wake-ups; journal/wake-ups.md has the figures.
-	peerThreadCount = 1
-	// peerGCPercent trades some CPU for a smaller heap.
-	peerGCPercent = 50
-	// supervisorGCPercent trades memory for fewer collections, each of which slows the event loop.
-	supervisorGCPercent = 200
-
 	peerRole       = "peer"
 	supervisorRole = "supervisor"
 )
@@ -62,16 +52,16 @@ type runningDaemon interface {
 	Close() error
 }
 
-// serveUntilStopped waits for a signal or a failure, and closes daemon.
-func serveUntilStopped(ctx context.Context, daemon runningDaemon, directory string, logger *slog.Logger) error {
-	url, _ := daemon.API()
+// serveUntilStopped waits for a signal or a failure, and closes running.
+func serveUntilStopped(ctx context.Context, running runningDaemon, directory string, logger *slog.Logger) error {
+	url, _ := running.API()
 	logger.Info("started", "version", capabilities.GetVersion(), "data_dir", directory, "api_url", url)
 	select {
 	case <-ctx.Done():
-	case <-daemon.Done():
+	case <-running.Done():
 	}
 	logger.Info("stopping")
-	return daemon.Close()
+	return running.Close()
 }
 
 type peerCommand struct {
@@ -84,7 +74,7 @@ type peerCommand struct {
 }
 
 func (c *peerCommand) Run(ctx context.Context) error {
-	limitRuntime()
+	daemon.ConfigurePeerRuntime()
 	logger, flushLog := c.openLog()
 	defer flushLog()
 	network, directory, err := c.locate(peerRole)
@@ -107,26 +97,12 @@ func (c *peerCommand) Run(ctx context.Context) error {
 	return serveUntilStopped(ctx, p, directory, options.Logger)
 }
 
-// limitRuntime keeps a peer process small, unless the environment tunes the runtime itself.
-func limitRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(peerThreadCount)
-	}
-	setDefaultGCPercent(peerGCPercent)
-}
-
-func setDefaultGCPercent(percent int) {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
-	}
-}
-
 type supervisorCommand struct {
 	daemonFlags
 }
 
 func (c *supervisorCommand) Run(ctx context.Context) error {
-	setDefaultGCPercent(supervisorGCPercent)
+	daemon.ConfigureSupervisorRuntime()
 	logger, flushLog := c.openLog()
 	defer flushLog()
 	network, directory, err := c.locate(supervisorRole)

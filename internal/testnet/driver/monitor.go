@@ -71,9 +71,14 @@ func (d *driver) requestStatus(p *process, measureResources bool, record func(*p
 
 // MachineMeter is implemented by a Backend whose processes load a real or simulated machine.
 type MachineMeter interface {
-	// MeasureMachine returns the busy share of all cores since its previous call, and the memory
-	// that is not available.
-	MeasureMachine() (cpuShare float64, memoryBytes uint64)
+	// MeasureMachine describes the time since its previous call.
+	MeasureMachine() MachineUsage
+}
+
+// MachineUsage has the fields of the same names in report.Usage.
+type MachineUsage struct {
+	CPUShare, BusyShare float64
+	MemoryBytes         uint64
 }
 
 func (d *driver) measureMachine() {
@@ -81,9 +86,12 @@ func (d *driver) measureMachine() {
 		// The first sample ends before the measurement starts, so it is never reported.
 		elapsed := d.backend.Now() - d.machineMeasuredAt
 		d.machineMeasuredAt = d.backend.Now()
-		usage := report.Usage{Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed}
-		if usage.CPUShare, usage.MemoryBytes = meter.MeasureMachine(); usage.CPUShare > 0 || usage.MemoryBytes > 0 {
-			d.measured.Machine = append(d.measured.Machine, usage)
+		usage := meter.MeasureMachine()
+		if usage != (MachineUsage{}) {
+			d.measured.Machine = append(d.measured.Machine, report.Usage{
+				Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed,
+				CPUShare: usage.CPUShare, BusyShare: usage.BusyShare, MemoryBytes: usage.MemoryBytes,
+			})
 		}
 	}
 }
@@ -131,10 +139,9 @@ func (d *driver) recordStatus(p *process, status *Status) {
 	}
 	d.measured.Uploads = append(d.measured.Uploads, upload)
 	for name, traffic := range status.Messages {
-		total := d.measured.Messages[name]
-		total.Bytes += traffic.Bytes - previous.Messages[name].Bytes
-		total.Datagrams += traffic.Datagrams - previous.Messages[name].Datagrams
-		d.measured.Messages[name] = total
+		earlier := previous.Messages[name]
+		d.measured.CountSent(midpoint, name,
+			report.Traffic{Bytes: traffic.Bytes - earlier.Bytes, Datagrams: traffic.Datagrams - earlier.Datagrams})
 	}
 	d.measured.PeakStoredBytes = max(d.measured.PeakStoredBytes, status.StoredBytes)
 	d.measured.PeakNATMappings = max(d.measured.PeakNATMappings, status.Link.PeakMappings)
@@ -152,6 +159,7 @@ func (d *driver) recordResources(p *process, status *Status) {
 		p.baselineCPU, p.baselineAt = status.CPUTime, d.backend.Now()
 		return
 	}
+	d.measured.GCPercent = status.GCPercent
 	d.measured.Resources = append(d.measured.Resources, report.Resources{
 		SlotCount: p.countSlots(), MemoryBytes: status.MemoryBytes,
 		CPUShare: (status.CPUTime - p.baselineCPU).Seconds() / (d.backend.Now() - p.baselineAt).Seconds(),

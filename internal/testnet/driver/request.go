@@ -118,9 +118,10 @@ type Status struct {
 	Link link.Stats
 	// AttackActions counts the actions of a colluder, by strategy and by tactic.
 	AttackActions map[string]uint64
-	// MemoryBytes is the proportional set size. It and CPUTime are zero if they were not measured.
+	// MemoryBytes is the proportional set size. It, CPUTime and GCPercent are zero if they were not measured.
 	MemoryBytes uint64
 	CPUTime     time.Duration
+	GCPercent   int
 	// State is the result of footprint.Measure, for a sample of simulated peers.
 	State map[string]float64
 }

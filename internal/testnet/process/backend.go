@@ -49,6 +49,7 @@ type Backend struct {
 	// diskDirectory holds all data directories and disk images.
 	diskDirectory string
 	logFile       *os.File
+	meter         *cpuMeter
 
 	events chan func()
 	// finished is closed when the driver takes no more events.
@@ -65,6 +66,7 @@ type Backend struct {
 func New(options Options) *Backend {
 	return &Backend{
 		options:  options,
+		meter:    newCPUMeter(),
 		events:   make(chan func(), maxPendingEvents),
 		finished: make(chan struct{}),
 		machines: map[driver.ProcessID]*machine{},

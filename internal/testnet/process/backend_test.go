@@ -109,6 +109,23 @@ func TestCallsForOneProcessTakeEffectInOrder(t *testing.T) {
 	assert.Empty(t, f.failures)
 }
 
+func TestChildrenHaveTheGarbageCollectorSettingsOfTheDaemons(t *testing.T) {
+	t.Setenv("GOGC", "")
+	f := newFixture(t)
+	f.drive(func(b *Backend) {
+		b.SetPreloading(true)
+		startPeer(b)
+		b.SetPreloading(false)
+		requestStatus(b)
+	})
+	assert.Equal(t, 50, f.receiveStatus().GCPercent)
+	f.drive(func(b *Backend) {
+		b.Start(driver.ProcessSpec{Kind: driver.KindSupervisor, AllowGenesis: true})
+		b.Send(driver.SupervisorID, driver.Request{Action: driver.ActionStatus, MeasureResources: true})
+	})
+	assert.Equal(t, 200, f.receiveStatus().GCPercent)
+}
+
 func TestDiskFaultsAndImages(t *testing.T) {
 	m := newMachine(&Backend{diskDirectory: t.TempDir()}, peerID)
 	path, original := filepath.Join(m.dataDirectory, "store", "segment"), make([]byte, 1000)

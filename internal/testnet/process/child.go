@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,8 +82,14 @@ func (c *child) run(commands *gob.Decoder) error {
 	if err := commands.Decode(&c.launch); err != nil {
 		return fmt.Errorf("read launch parameters: %w", err)
 	}
-	c.defaultGCPercent = debug.SetGCPercent(preloadGCPercent)
-	debug.SetGCPercent(c.defaultGCPercent)
+	switch c.Spec.Kind {
+	case driver.KindPeer:
+		daemon.ConfigurePeerRuntime()
+	case driver.KindSupervisor:
+		daemon.ConfigureSupervisorRuntime()
+	case driver.KindClient: // An application has the defaults of the runtime.
+	}
+	c.defaultGCPercent = readGCPercent()
 	if err := c.start(); err != nil {
 		return err
 	}
@@ -94,6 +101,13 @@ func (c *child) run(commands *gob.Decoder) error {
 	case <-c.host.Done():
 		return errors.Join(errors.New("daemon stopped"), c.host.Close())
 	}
+}
+
+// readGCPercent returns -1 if the collector is off.
+func readGCPercent() int {
+	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
+	metrics.Read(samples)
+	return int(samples[0].Value.Uint64())
 }
 
 func (c *child) start() (err error) {
@@ -217,11 +231,13 @@ func (c *child) serveCommands(commands *gob.Decoder) error {
 func (c *child) handleRequest(request driver.Request, sentAt time.Duration) {
 	var memoryBytes uint64
 	var cpuTime time.Duration
+	var gcPercent int
 	if request.MeasureResources {
 		memoryBytes, cpuTime = measureResources()
+		gcPercent = readGCPercent()
 	}
 	if c.daemon == nil { // The supervisor answers only status requests.
-		status := &driver.Status{MemoryBytes: memoryBytes, CPUTime: cpuTime}
+		status := &driver.Status{MemoryBytes: memoryBytes, CPUTime: cpuTime, GCPercent: gcPercent}
 		c.socket.accessLink(func(l *link.Link) { status.Link = l.Stats() })
 		c.report(report{Reply: &driver.Reply{ID: request.ID, Status: status}})
 		return
@@ -236,7 +252,7 @@ func (c *child) handleRequest(request driver.Request, sentAt time.Duration) {
 		}
 		c.agent.Handle(request, func(reply driver.Reply) {
 			if status := reply.Status; status != nil {
-				status.MemoryBytes, status.CPUTime = memoryBytes, cpuTime
+				status.MemoryBytes, status.CPUTime, status.GCPercent = memoryBytes, cpuTime, gcPercent
 				c.socket.accessLink(func(l *link.Link) { status.Link = l.Stats() })
 				if c.colluder != nil {
 					status.AttackActions = c.colluder.Counts()

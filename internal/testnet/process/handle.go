@@ -23,13 +23,16 @@ type childHandle struct {
 	isExitExpected atomic.Bool
 }
 
-func startChild(arguments []string, spec *driver.ProcessSpec, logFile *os.File, onReply func(driver.Reply), onFailure func(error)) (*childHandle, error) {
+func (b *Backend) startChild(
+	spec *driver.ProcessSpec, onReply func(driver.Reply), onFailure func(error),
+) (*childHandle, error) {
+	arguments := b.options.Command
 	cmd := exec.Command(arguments[0], arguments[1:]...) //nolint:gosec,noctx // The runner starts itself, and kills every child.
-	if spec.Kind != driver.KindSupervisor {
+	if spec.Kind == driver.KindClient {
 		// With one processor the runtime starts fewer threads and does not spin to look for work.
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
-	cmd.Stderr = logFile
+	cmd.Stderr = b.logFile
 	input, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
@@ -41,12 +44,14 @@ func startChild(arguments []string, spec *driver.ProcessSpec, logFile *os.File, 
 	if err := startProcess(cmd, spec.HasCPUPriority); err != nil {
 		return nil, err
 	}
+	b.meter.addChild(cmd.Process.Pid)
 	c := &childHandle{process: cmd.Process, encoder: gob.NewEncoder(input), paused: make(chan struct{}, 1), exited: make(chan struct{})}
 	go func() {
 		defer close(c.exited)
 		failure := c.readReports(output, onReply)
 		// Wait occupies a thread, so it runs only once the child has closed its output.
 		_ = cmd.Wait()
+		b.meter.recordExit(cmd.ProcessState)
 		if !c.isExitExpected.Load() {
 			onFailure(fmt.Errorf("%s (%v)", failure, cmd.ProcessState))
 		}

@@ -41,7 +41,7 @@ func (m *machine) reportFailure(err error) {
 
 func (m *machine) start(spec driver.ProcessSpec) (err error) {
 	m.kill() // It releases a child that failed.
-	m.child, err = startChild(m.backend.options.Command, &spec, m.backend.logFile, m.reportReply, m.reportFailure)
+	m.child, err = m.backend.startChild(&spec, m.reportReply, m.reportFailure)
 	if err != nil {
 		return fmt.Errorf("start process %d: %w", m.id, err)
 	}

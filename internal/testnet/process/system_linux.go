@@ -6,10 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -103,4 +105,26 @@ func readHostClock() time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Linux always has this clock.
 	return time.Duration(now.Nano())
+}
+
+// readCPUTime returns the exact CPU time of all threads of a process, or zero if it has ended.
+func readCPUTime(processID int) time.Duration {
+	const schedulerClock = 2
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^processID<<3|schedulerClock), &used) // The ID is that of clock_getcpuclockid(3).
+	return time.Duration(used.Nano())
+}
+
+// readIdleTime sums over the cores on which this process may run. A tickless kernel measures it, and does not sample it.
+func readIdleTime() time.Duration {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // It fails only with over 1,024 cores.
+	cores, _ := cpu.Times(true)
+	var seconds float64
+	for _, core := range cores {
+		if index, err := strconv.Atoi(strings.TrimPrefix(core.CPU, "cpu")); err == nil && allowed.IsSet(index) {
+			seconds += core.Idle + core.Iowait
+		}
+	}
+	return time.Duration(seconds * float64(time.Second))
 }

@@ -24,3 +24,7 @@ func measureResources() (memoryBytes uint64, cpuTime time.Duration) { return 0, 
 func readHostClock() time.Duration { return 0 }
 
 func mapExecutableInHugePages() {}
+
+func readCPUTime(int) time.Duration { return 0 }
+
+func readIdleTime() time.Duration { return 0 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -95,14 +96,8 @@ func (c *Counters) merge(other *Counters) {
 	c.Setup.PreloadedVersions += other.Setup.PreloadedVersions
 	c.Produced.merge(&other.Produced)
 	c.Population.add(other.Population)
-	if c.Messages == nil {
-		c.Messages = map[string]Traffic{}
-	}
-	for name, traffic := range other.Messages {
-		total := c.Messages[name]
-		total.Add(traffic)
-		c.Messages[name] = total
-	}
+	c.Messages.Merge(other.Messages)
+	c.GCPercent = cmp.Or(c.GCPercent, other.GCPercent)
 	c.AttackActions = AddCounts(c.AttackActions, other.AttackActions)
 	for _, cause := range slices.Sorted(maps.Keys(other.Errors)) {
 		c.addErrors(cause, other.Errors[cause])

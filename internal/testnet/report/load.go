@@ -14,7 +14,9 @@ const maxBusiestMachines = 5
 type Usage struct {
 	Midpoint, Elapsed time.Duration
 	// CPUShare is relative to all cores for a machine, and to one core for a process.
-	CPUShare    float64
+	CPUShare float64
+	// BusyShare is the share of a machine's cores that was not idle.
+	BusyShare   float64
 	MemoryBytes uint64
 	// SentBytes is measured only for the supervisor.
 	SentBytes uint64
@@ -25,6 +27,7 @@ type Load struct {
 	CPUPercent   Number `json:"cpu_percent"`
 	PeakMemoryMB Number `json:"peak_memory_mb"`
 	UploadBytes  Number `json:"upload_bytes_s"`
+	busyPercent  Number
 }
 
 // summarizeLoad returns nil if no sample is in the range.
@@ -35,6 +38,7 @@ func summarizeLoad(samples []Usage, interval selection) *Load {
 		if interval.contains(sample.Midpoint) {
 			seconds += Number(sample.Elapsed.Seconds())
 			load.CPUPercent += Number(sample.CPUShare * 100 * sample.Elapsed.Seconds())
+			load.busyPercent += Number(sample.BusyShare * 100 * sample.Elapsed.Seconds())
 			load.PeakMemoryMB = max(load.PeakMemoryMB, Number(sample.MemoryBytes)/bytesPerMB)
 			load.UploadBytes += Number(sample.SentBytes)
 		}
@@ -42,13 +46,17 @@ func summarizeLoad(samples []Usage, interval selection) *Load {
 	if seconds == 0 {
 		return nil
 	}
-	return &Load{load.CPUPercent / seconds, load.PeakMemoryMB, load.UploadBytes / seconds}
+	return &Load{load.CPUPercent / seconds, load.PeakMemoryMB, load.UploadBytes / seconds, load.busyPercent / seconds}
 }
 
 // Machines describes the distribution of Load over the machines.
 type Machines struct {
-	Count        int       `json:"count"`
-	CPUPercent   Quantiles `json:"cpu_percent"`
+	Count int `json:"count"`
+	// CPUPercent is the CPU time of the runner and its processes, relative to the cores that they may use.
+	CPUPercent Quantiles `json:"cpu_percent"`
+	// BusyPercent is the time for which those cores were not idle, so it shows saturation. It includes
+	// kernel threads, other programs, and what a hypervisor withheld.
+	BusyPercent  Quantiles `json:"busy_percent"`
 	PeakMemoryMB Quantiles `json:"peak_memory_mb"`
 	// Busiest lists the indexes of the machines with the highest CPU use.
 	Busiest []int `json:"busiest"`
@@ -57,11 +65,12 @@ type Machines struct {
 // summarizeMachines returns nil if no machine has a sample in the range.
 func (d *Digest) summarizeMachines(interval selection) *Machines {
 	var indexes []int
-	var cpu, memory []float64
+	var cpu, busy, memory []float64
 	cpuByIndex := map[int]Number{}
 	for index, samples := range d.Machines {
 		if load := summarizeLoad(samples, interval); load != nil {
 			indexes, cpuByIndex[index] = append(indexes, index), load.CPUPercent
+			busy = append(busy, float64(load.busyPercent))
 			cpu, memory = append(cpu, float64(load.CPUPercent)), append(memory, float64(load.PeakMemoryMB))
 		}
 	}
@@ -69,7 +78,10 @@ func (d *Digest) summarizeMachines(interval selection) *Machines {
 		return nil
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(cpuByIndex[b], cpuByIndex[a]), a-b) })
-	return &Machines{len(indexes), NewQuantiles(cpu), NewQuantiles(memory), indexes[:min(len(indexes), maxBusiestMachines)]}
+	return &Machines{
+		Count: len(indexes), CPUPercent: NewQuantiles(cpu), BusyPercent: NewQuantiles(busy),
+		PeakMemoryMB: NewQuantiles(memory), Busiest: indexes[:min(len(indexes), maxBusiestMachines)],
+	}
 }
 
 // MeasureLiveHeap collects garbage, and returns the bytes that remain on the heap.

@@ -28,6 +28,8 @@ type Measurements struct {
 	Polls     []Poll
 	Resources []Resources
 	Machine   []Usage
+	// sentByMinute splits Counters.Messages by the start of the minute.
+	sentByMinute map[time.Duration]TrafficByName
 }
 
 // Counters are the measurements that need no condensing.
@@ -38,14 +40,16 @@ type Counters struct {
 	Population Population
 	Ring       RingParameters
 
-	Messages        map[string]Traffic
+	Messages        TrafficByName
 	AttackActions   map[string]uint64
 	Errors          map[string]int
 	PeakNATMappings int
 	// PeakStoredBytes is the largest size of the records of one honest peer.
 	PeakStoredBytes uint64
-	AuditedKeys     int
-	Supervisor      []Usage
+	// GCPercent is that of an honest peer process at the end.
+	GCPercent   int
+	AuditedKeys int
+	Supervisor  []Usage
 	// State describes simulated peers with one slot. Only one machine simulates, so it is never merged.
 	State           Samples
 	ProcessFailures []string

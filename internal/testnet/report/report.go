@@ -57,13 +57,14 @@ type Report struct {
 	Errors       map[string]int `json:"errors,omitempty"`
 	AuditedKeys  int            `json:"audited_keys"`
 
-	Upload          UploadRates        `json:"upload"`
-	Messages        map[string]Traffic `json:"messages"`
-	PeakNATMappings int                `json:"peak_nat_mappings"`
-	Groups          Groups             `json:"groups"`
-	AttackActions   map[string]uint64  `json:"attack_actions"`
-	Population      Population         `json:"population"`
-	Supervisor      *Load              `json:"supervisor,omitempty"`
+	Upload          UploadRates       `json:"upload"`
+	Causes          map[string]Rate   `json:"upload_by_cause"`
+	Messages        TrafficByName     `json:"messages"`
+	PeakNATMappings int               `json:"peak_nat_mappings"`
+	Groups          Groups            `json:"groups"`
+	AttackActions   map[string]uint64 `json:"attack_actions"`
+	Population      Population        `json:"population"`
+	Supervisor      *Load             `json:"supervisor,omitempty"`
 	// Machines and Processes are nil if the backend does not measure memory and CPU time.
 	Machines  *Machines  `json:"machines,omitempty"`
 	Processes *Processes `json:"processes,omitempty"`
@@ -109,6 +110,8 @@ type Processes struct {
 	MemoryMB        Quantiles `json:"memory_mb"`
 	OneSlotMemoryMB Quantiles `json:"one_slot_memory_mb"`
 	CPUPercent      Quantiles `json:"cpu_percent"`
+	// GCPercent is the setting of the garbage collector: that of pollen peer, unless GOGC is set.
+	GCPercent int `json:"gc_percent"`
 }
 
 // Build returns the report of a run on one machine.
@@ -131,14 +134,14 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
 		StoredWrites: NewLatency(run.Writes), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors,
 		AuditedKeys: d.AuditedKeys,
-		Upload:      run.summarizeUploads(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
+		Upload:      run.summarizeUploads(), Causes: run.summarizeCauses(), Messages: d.Messages, PeakNATMappings: d.PeakNATMappings,
 		Groups: summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),
 		ProcessFailures: d.ProcessFailures[:min(len(d.ProcessFailures), maxProcessFailures)],
 		Setup:           d.Setup, Produced: d.Produced.summarize(), Notes: d.Notes, Timeline: d.buildTimeline(s, series),
 	}
 	if len(d.Memory) > 0 {
-		r.Processes = &Processes{d.Memory.Quantiles(), d.OneSlotMemory.Quantiles(), d.CPU.Quantiles()}
+		r.Processes = &Processes{d.Memory.Quantiles(), d.OneSlotMemory.Quantiles(), d.CPU.Quantiles(), d.GCPercent}
 	}
 	r.judgeRun(s, d)
 	for index := range s.Expect.Windows {

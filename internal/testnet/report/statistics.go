@@ -148,6 +148,8 @@ type Interval struct {
 	// Sent and PeerSeconds are sums over the honest peers.
 	Sent        Traffic
 	PeerSeconds float64
+	// Causes is valid only for a selection of whole minutes and of all clients.
+	Causes TrafficByName
 	// UploadRates, Utilizations and AddedDelays hold the means for each peer and uploadPeriod.
 	UploadRates, Utilizations, AddedDelays Histogram
 }
@@ -161,13 +163,14 @@ func (i *Interval) merge(other Interval) {
 	AddCounts(i.AddedDelays, other.AddedDelays)
 	AddCounts(i.Freezes, other.Freezes)
 	i.Sent.Add(other.Sent)
+	i.Causes.Merge(other.Causes)
 	i.PeerSeconds += other.PeerSeconds
 }
 
 func (m *Measurements) measureInterval(s selection) Interval {
 	interval := Interval{
 		Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, Freezes: Histogram{},
-		UploadRates: Histogram{}, Utilizations: Histogram{}, AddedDelays: Histogram{},
+		UploadRates: Histogram{}, Utilizations: Histogram{}, AddedDelays: Histogram{}, Causes: m.sumCauses(s),
 	}
 	keyFilter := keyFilters[s.Keys]
 	for _, o := range m.Operations {

@@ -37,6 +37,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printLine("Errors", "%d x %s", r.Errors[cause], cause)
 	}
 	printLine("Upload", "mean %.0f bytes/s and %.1f datagrams/s per peer, p99 %.0f bytes/s", r.Upload.MeanBytes, r.Upload.MeanDatagrams, r.Upload.P99Bytes)
+	printLine("Causes", "datagrams/s per peer: %s", describeCauses(r.Causes))
 	printLine("Datagrams", "%s", describeMessages(r.Messages))
 	groups := r.Groups
 	printLine("Groups", "%d, %d full, at most %d colluders; %d reconfigurations (%.1f per group-hour), %d splits, %d merges, %d recoveries",
@@ -49,8 +50,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 			r.Processes.OneSlotMemoryMB.P50, r.Processes.OneSlotMemoryMB.Max, r.Processes.CPUPercent.P50)
 	}
 	if m := r.Machines; m != nil {
-		printLine("Machines", "%d: CPU p50 %.0f%%, max %.0f%% (machine %d); memory p50 %.0f MB, max %.0f MB",
-			m.Count, m.CPUPercent.P50, m.CPUPercent.Max, m.Busiest[0], m.PeakMemoryMB.P50, m.PeakMemoryMB.Max)
+		printLine("Machines", "%d: CPU p50 %.0f%%, max %.0f%% (machine %d); busy p50 %.0f%%; memory p50 %.0f MB, max %.0f MB",
+			m.Count, m.CPUPercent.P50, m.CPUPercent.Max, m.Busiest[0], m.BusyPercent.P50, m.PeakMemoryMB.P50, m.PeakMemoryMB.Max)
 	}
 	if len(r.MissingMachines) > 0 {
 		printLine("Missing", "machines %v, of which %v rejoined", r.MissingMachines, r.RestartedMachines)
@@ -71,12 +72,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 }
 
 // describeMessages lists the message types with the largest shares of the datagrams.
-func describeMessages(messages map[string]Traffic) string {
+func describeMessages(messages TrafficByName) string {
 	const maxTypeCount = 10
-	var total Traffic
-	for _, traffic := range messages {
-		total.Add(traffic)
-	}
+	total := messages.Sum()
 	names := slices.SortedFunc(maps.Keys(messages), func(a, b string) int {
 		return cmp.Or(cmp.Compare(messages[b].Datagrams, messages[a].Datagrams), cmp.Compare(a, b))
 	})

@@ -36,6 +36,8 @@ type Row struct {
 	UploadDatagrams Number    `json:"upload_mean_datagrams_s"`
 	Machines        *Machines `json:"machines,omitempty"`
 	Supervisor      *Load     `json:"supervisor,omitempty"`
+	// Causes splits the mean upload.
+	Causes map[string]Rate `json:"upload_by_cause"`
 }
 
 func splitTimeline(s *scenario.Scenario) []selection {
@@ -53,6 +55,7 @@ func (d *Digest) buildTimeline(s *scenario.Scenario, series []Health) (rows []Ro
 			UnpopularP99: d.summarizeKeys(selected, scenario.KeysUnpopular).Milliseconds.P99,
 			WriteSuccess: writes.SuccessShare, WriteP99: writes.Milliseconds.P99,
 			UploadMeanBytes: uploads.MeanBytes, UploadP99Bytes: uploads.P99Bytes, UploadDatagrams: uploads.MeanDatagrams,
+			Causes:   interval.summarizeCauses(),
 			Machines: d.summarizeMachines(selected), Supervisor: summarizeLoad(d.Supervisor, selected),
 		}
 		row.OfferedRate, row.Goodput = d.computeLookupRates(selected)

@@ -70,12 +70,14 @@ func (f *fixture) addEntry(index int, op string, writer, key int, sequence uint6
 func makeMeasurements(index int) *report.Measurements {
 	m := &report.Measurements{
 		Operations: []report.Operation{{Latency: time.Duration(index+1) * 100 * time.Millisecond, Succeeded: true}},
-		Machine:    []report.Usage{{Elapsed: time.Second, CPUShare: float64(index) / 10}},
+		Machine:    []report.Usage{{Elapsed: time.Second, CPUShare: float64(index) / 10, BusyShare: float64(index) / 4}},
 	}
 	m.Produced.Samples = map[string]report.Histogram{"jitter_ms": {float64(index): 1}}
 	if index == 0 {
 		m.Supervisor = []report.Usage{{Elapsed: time.Second, SentBytes: 500}}
 	}
+	m.Uploads = []report.Upload{{Elapsed: time.Second}}
+	m.CountSent(0, "read", report.Traffic{Bytes: uint64(100 * index), Datagrams: uint64(index)})
 	m.Ring.FullSize = machineCount
 	for epoch, at := range []time.Duration{-time.Second, time.Minute} {
 		m.Polls = append(m.Polls, report.Poll{Time: at, Peers: 1, Slots: []report.Slot{
@@ -134,7 +136,9 @@ func TestRunMergesAllMachines(t *testing.T) {
 	assert.Equal(t, report.Quantiles{Min: 100, P10: 100, P50: 200, P90: 400, P99: 400, Max: 400}, r.Lookups.Milliseconds)
 	assert.Equal(t, []int{1, 1, 1, 2}, []int{r.Groups.Count, r.Groups.Full, r.Groups.Reconfigurations, r.Groups.MaxColluders})
 	assert.Equal(t, []int{3, 2, 1, 0}, r.Machines.Busiest)
+	assert.Equal(t, report.Number(75), r.Machines.BusyPercent.Max)
 	row := r.Timeline[0]
+	assert.Equal(t, report.Rate{Datagrams: 1.5, Bytes: 150}, row.Causes["reads_and_votes"])
 	assert.Equal(t, []report.Number{0.5, 30, 500, 3},
 		[]report.Number{row.MaxColluderShare, row.Machines.CPUPercent.Max, row.Supervisor.UploadBytes, r.Produced.Quantiles["jitter_ms"].Max})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -49,12 +50,13 @@ func (b *Backend) startCharging() {
 }
 
 // MeasureMachine implements driver.MachineMeter. All cores count as one machine.
-func (b *Backend) MeasureMachine() (cpuShare float64, memoryBytes uint64) {
+func (b *Backend) MeasureMachine() driver.MachineUsage {
 	previous := b.cpu
 	b.cpu.measuredBusyTime, b.cpu.measuredAt = 0, b.Now()
 	for _, core := range b.cpu.cores {
 		b.cpu.measuredBusyTime += core.BusyTime()
 	}
 	capacity := time.Duration(len(b.cpu.cores)) * (b.Now() - previous.measuredAt)
-	return float64(b.cpu.measuredBusyTime-previous.measuredBusyTime) / float64(max(1, capacity)), 0
+	share := float64(b.cpu.measuredBusyTime-previous.measuredBusyTime) / float64(max(1, capacity))
+	return driver.MachineUsage{CPUShare: share, BusyShare: share}
 }

@@ -38,6 +38,13 @@ func runSmallScenario(t *testing.T, seed uint64, configure func(*scenario.Scenar
 	require.True(t, report.Passed, summary.String())
 	require.Positive(t, report.State["membership_bytes"].P50)
 	require.Positive(t, report.WriteFreezes.Milliseconds.P50)
+	for _, row := range report.Timeline {
+		var datagramRate float64
+		for _, rate := range row.Causes {
+			datagramRate += float64(rate.Datagrams)
+		}
+		require.InEpsilon(t, float64(row.UploadDatagrams), datagramRate, 0.02, "the causes add up to the upload")
+	}
 	findings := backend.Findings()
 	require.Empty(t, findings.Violation)
 	// The sampled colluders and the old disks exceed the fault limit in about one seed of 30. That excuses nothing here,
