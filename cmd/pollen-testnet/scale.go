@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,9 +19,20 @@ type scaleCommand struct {
 	Duration    time.Duration `default:"15m" help:"Their measured time."`
 	Logins      int           `default:"30" help:"New peers that read load.login_lookups keys at once."`
 	ColdClients int           `default:"500" help:"New clients that read one key, with and without saved routes."`
-	Membership  bool          `help:"Measure the state and upload of one group of complete nodes, instead of lookups."`
+	Membership  bool          `xor:"mode" help:"Measure the state and upload of one group of complete nodes, instead of lookups."`
 	Seed        *uint64       `placeholder:"S" help:"Random seed, instead of the scenario's."`
+
+	Rate         *float64      `group:"Whole load" xor:"mode" placeholder:"R" help:"Put R lookups per second on each sampled group, instead of following a few clients."`
+	Samples      int           `group:"Whole load" placeholder:"N" help:"Sampled groups. The default is 160, or all of a smaller ring."`
+	GroupWarmup  time.Duration `group:"Whole load" default:"8s" help:"Their load before the measurement."`
+	GroupMeasure time.Duration `group:"Whole load" default:"8s" help:"Their measured time."`
+	CachedShare  float64       `group:"Whole load" default:"0.13" help:"Share of the clients that hold a route to their key."`
+	CrashShare   float64       `group:"Whole load" help:"Share of the honest members that crash after the warm-up, and are not replaced."`
+	Congested    float64       `group:"Whole load" help:"Share of the honest members with the uplink of congested_uplinks.toml."`
+	LoginKeys    int           `group:"Whole load" placeholder:"N" help:"Keys of each login, instead of load.login_lookups."`
 }
+
+const defaultSampleCount = 160
 
 func (c *scaleCommand) Run(ctx context.Context) error {
 	loaded, err := (&scenarioArguments{Scenario: c.Scenario, Seed: c.Seed}).loadScenario()
@@ -29,6 +41,18 @@ func (c *scaleCommand) Run(ctx context.Context) error {
 	}
 	if err := driver.ValidateAttack(&loaded.Attack); err != nil {
 		return err
+	}
+	if c.Rate != nil {
+		result, err := scale.MeasureRate(ctx, loaded, scale.RateOptions{
+			Groups: c.Groups, Samples: cmp.Or(c.Samples, min(c.Groups, defaultSampleCount)), Rate: *c.Rate,
+			Warmup: c.GroupWarmup, Duration: c.GroupMeasure,
+			CachedShare: c.CachedShare, CrashShare: c.CrashShare, CongestedShare: c.Congested,
+			FirstLookups: c.ColdClients, Logins: c.Logins, LoginKeys: c.LoginKeys,
+		})
+		if err != nil {
+			return err
+		}
+		return printJSON(result)
 	}
 	options := scale.Options{
 		Groups: c.Groups, Peers: c.Peers, Clients: c.Clients, Warmup: c.Warmup, Duration: c.Duration, Logins: c.Logins, ColdClients: c.ColdClients,

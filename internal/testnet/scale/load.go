@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -38,16 +39,26 @@ func drawRank(uniform, count, exponent float64) int {
 	return int(math.Pow(uniform*(math.Pow(count+1, 1-exponent)-1)+1, 1/(1-exponent)))
 }
 
-// drawKey chooses a record by popularity, and creates it on first use.
-func (s *study) drawKey() keyspace.Key {
-	records, uniform := &s.scenario.Records, s.random.Float64()
-	var kind scenario.RecordKind
-	for _, kind = range records.Kinds {
+// drawKind chooses a kind of record by its share of the lookups.
+func (s *study) drawKind() (kind scenario.RecordKind) {
+	uniform := s.random.Float64()
+	for _, kind = range s.scenario.Records.Kinds {
 		if uniform -= kind.LookupShare; uniform < 0 {
 			break
 		}
 	}
-	name := fmt.Sprintf("%s/%d", kind.Name, drawRank(s.random.Float64(), kind.Share*s.countRecords(), s.ZipfExponent))
+	return kind
+}
+
+// drawKey chooses a record by popularity.
+func (s *study) drawKey() keyspace.Key {
+	kind := s.drawKind()
+	rank := drawRank(s.random.Float64(), kind.Share*s.countRecords(), s.ZipfExponent)
+	return s.ensureRecord(fmt.Sprintf("%s/%d", kind.Name, rank), kind)
+}
+
+// ensureRecord returns the key of name, and creates its record on first use.
+func (s *study) ensureRecord(name string, kind scenario.RecordKind) keyspace.Key {
 	key := record.DeriveKey(s.ownerKey.ID(), name)
 	if s.records[key] == nil {
 		unsigned := record.Record{Name: name, Sequence: 1, Value: make([]byte, int(kind.SizeBytes.Draw(s.random)))}
@@ -57,6 +68,10 @@ func (s *study) drawKey() keyspace.Key {
 	return key
 }
 
+func (s *study) drawLoginSize() int {
+	return int(math.Round(s.scenario.Load.LoginLookups.Draw(s.random)))
+}
+
 // scheduleLookups reads count keys at once after heartbeatLead, with the client that getClient then returns.
 func (s *study) scheduleLookups(t *tally, count int, getClient func() *peer) {
 	keys := make([]keyspace.Key, count)
@@ -64,25 +79,30 @@ func (s *study) scheduleLookups(t *tally, count int, getClient func() *peer) {
 		keys[index] = s.drawKey()
 		s.getGroup(keys[index]).sendHeartbeats()
 	}
-	s.clock.After(heartbeatLead, func() {
-		client := getClient()
-		for _, key := range keys {
-			part := t.withoutRoute
-			if client.node.Router.Find(key) != nil {
-				part = t.withRoute
-			}
-			s.charge(&part.traffic, func() { s.startLookup(part.milliseconds, client, key) })
-		}
-	})
+	s.clock.After(heartbeatLead, func() { s.startLookups(t, getClient(), keys, func() {}) })
 }
 
-func (s *study) startLookup(milliseconds report.Histogram, client *peer, key keyspace.Key) {
+// startLookups calls onResult once for each key.
+func (s *study) startLookups(t *tally, client *peer, keys []keyspace.Key, onResult func()) {
+	for _, key := range keys {
+		part := t.withoutRoute
+		if client.node.Router.Find(key) != nil {
+			part = t.withRoute
+		}
+		s.charge(&part.traffic, func() { s.startLookup(part.milliseconds, client, key, onResult) })
+	}
+}
+
+func (s *study) startLookup(milliseconds report.Histogram, client *peer, key keyspace.Key, onResult func()) {
 	start := s.clock.Now()
+	s.pendingCount++
 	client.node.Client.Get(key, lookup.GetOptions{Timeout: s.scenario.Load.LookupTimeout}, func(result lookup.GetResult) {
+		s.pendingCount--
+		onResult()
 		switch {
 		case result.Err != nil:
 			milliseconds.Add(math.Inf(1))
-		case result.Record == nil || result.Record.Version() != s.records[key].Version():
+		case !isExpectedRecord(result.Record, s.records[key]):
 			s.err = fmt.Errorf("the lookup of key %s returned a wrong answer", key)
 		default:
 			milliseconds.Add(float64(s.clock.Now()-start) / float64(time.Millisecond))
@@ -90,14 +110,42 @@ func (s *study) startLookup(milliseconds report.Histogram, client *peer, key key
 	})
 }
 
-// startClient starts a process behind a home link. A peer keeps the fingers of one range.
+// isExpectedRecord compares the values too, which a version names only by their hash. nil is an absent record.
+func isExpectedRecord(actual, expected *record.Record) bool {
+	if actual == nil || expected == nil {
+		return actual == expected
+	}
+	return actual.Version() == expected.Version() && bytes.Equal(actual.Value, expected.Value)
+}
+
+// checkLookups returns the error of a run that has ended. A lookup without a result would be in no figure.
+func (s *study) checkLookups() error {
+	if s.err == nil && s.pendingCount != 0 {
+		return fmt.Errorf("%d lookups had no result after their timeout", s.pendingCount)
+	}
+	return s.err
+}
+
+// startClient starts a process behind a home link.
 func (s *study) startClient(isPeer bool, routes []*ring.Proof) *peer {
 	p := s.addHomePeer()
+	p.startAsClient(isPeer, routes)
+	return p
+}
+
+// startAsClient starts p without a slot. If isPeer is set, it keeps the fingers of one range.
+func (p *peer) startAsClient(isPeer bool, routes []*ring.Proof) {
+	s := p.study
 	own := []keyspace.Prefix{keyspace.Key(p.ID).Prefix(s.network.GenesisDepth)}
 	s.charge(&s.fingerTraffic, func() {
 		p.start(routing.Options{Routes: routes, MaintainFingers: isPeer, OwnPrefixes: func() []keyspace.Prefix { return own }})
 	})
-	return p
+}
+
+// stopAsClient stops p permanently.
+func (p *peer) stopAsClient() {
+	p.stop()
+	p.leavesAt = 0
 }
 
 // runSteadyLoad lets each client read at the scenario's rate for duration.
@@ -125,10 +173,7 @@ func (s *study) runSessions(sessionCount int, getKeyCount func() int, startClien
 			client = startClient()
 			return client
 		})
-		s.clock.After(s.getSessionDuration(), func() {
-			client.stop()
-			client.leavesAt = 0
-		})
+		s.clock.After(s.getSessionDuration(), func() { client.stopAsClient() })
 		s.clock.RunFor(time.Second)
 	}
 	s.clock.RunFor(s.getSessionDuration())

@@ -99,6 +99,9 @@ func (p *peer) drawDeparture(joinedAt time.Duration) {
 func (p *peer) start(options routing.Options) (rpc.Transport, *rpc.Mux) {
 	s, mux, uploadLimit := p.study, new(rpc.Mux), p.study.scenario.Pollen.UploadLimit
 	p.host = s.clock.AddHost("peer", p.link.Address())
+	if s.hasWholeLoad && p.profile.Role == link.Honest {
+		p.host.SetClockOffset(time.Duration(s.scenario.Network.ClockOffsetSeconds.Draw(p.host.Random()) * float64(time.Second)))
+	}
 	e := chargingEnv{p.host, p}
 	var colluder *adversary.Colluder
 	if p.profile.Role == link.Colluder {
@@ -141,7 +144,10 @@ func (p *peer) ensureRunning() {
 	messenger, mux := p.start(routing.Options{})
 	e := chargingEnv{p.host, p}
 	p.store, _ = store.Open(store.NewMemoryDisk(e)) // An empty disk always opens.
-	replica.New(e, measuredTransport{messenger, p}, mux, p.study.network.ID, p.store, p)
+	if !p.study.hasWholeLoad {
+		messenger = measuredTransport{messenger, p}
+	}
+	replica.New(e, messenger, mux, p.study.network.ID, p.store, p)
 	p.stopWhenIdle()
 }
 

@@ -1,13 +1,14 @@
-// Package scale simulates lookups in a ring of up to the production size. A few observed clients
-// read from members that run the product's transport, router and voter, but only while they are in
-// use. A model of churn replaces the membership protocol.
+// Package scale simulates lookups in a ring of up to the production size. Observed clients read from members
+// that run the product's transport, router and voter, but only while they are in use. A model of churn
+// replaces the membership protocol. Run follows a few clients over the whole ring, and MeasureRate follows
+// all clients of a few groups. Compare figures only within one of the two.
 //
 // The model differs from a real ring in these ways:
 //
 //   - Groups have equal depth, and each peer has one slot.
 //   - A member is replaced the moment it leaves, so routes become stale, but no group is in a handoff
 //     or short of members. Every configuration is countersigned.
-//   - Only the observed clients' lookups use the uplinks. Heartbeats are lossless and not counted.
+//   - No write or copy uses the uplinks. Heartbeats are not counted, and in Run they are lossless.
 //   - A peer whose UDP is blocked is behind a symmetric NAT instead.
 //   - Colluders use the scenario's tactics on reads and routes, except forged routes, and do not rejoin.
 //
@@ -18,7 +19,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -61,10 +61,18 @@ type Options struct {
 	ColdClients int `json:"cold_clients"`
 }
 
+func validateGroupCount(count int) error {
+	if count < 1 || count > maxGroups || count&(count-1) != 0 {
+		return fmt.Errorf("groups is %d, expected a power of two up to %d", count, maxGroups)
+	}
+	return nil
+}
+
 func (o Options) validate() error {
+	if err := validateGroupCount(o.Groups); err != nil {
+		return err
+	}
 	switch {
-	case o.Groups < 1 || o.Groups > maxGroups || o.Groups&(o.Groups-1) != 0:
-		return fmt.Errorf("groups is %d, expected a power of two up to %d", o.Groups, maxGroups)
 	case o.Peers < 0:
 		return fmt.Errorf("peers is %d, expected at least 0", o.Peers)
 	case o.Clients < 1 || o.Duration <= 0 || o.Warmup+o.Duration > maxDuration:
@@ -146,9 +154,15 @@ type study struct {
 	groups  map[keyspace.Prefix]*history
 	records map[keyspace.Key]*record.Record
 
-	account         *report.Traffic
-	fingerTraffic   report.Traffic
-	stoppedMessages trafficByType
+	// hasWholeLoad means that the observed lookups are all that their groups get, as in MeasureRate.
+	hasWholeLoad bool
+	// pendingCount is the number of lookups without a result.
+	pendingCount int
+
+	// defaultAccount, if set, takes the datagrams that have no account.
+	account, defaultAccount *report.Traffic
+	fingerTraffic           report.Traffic
+	stoppedMessages         trafficByType
 }
 
 // Run simulates one case with the links, records, load, churn and attack of s. A wrong answer is
@@ -162,7 +176,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	}
 	study := newStudy(ctx, s, options)
 	result := study.measure()
-	return result, cmp.Or(study.err, ctx.Err())
+	return result, cmp.Or(ctx.Err(), study.checkLookups())
 }
 
 func newStudy(ctx context.Context, loaded *scenario.Scenario, options Options) *study {
@@ -218,8 +232,7 @@ func (s *study) measure() *Result {
 	result.ColdWithRoutes = s.runSessions(s.ColdClients, getOne, func() *peer {
 		return s.startClient(false, snapshots[s.random.IntN(len(snapshots))])
 	}).summarize()
-	result.Login = s.runSessions(s.Logins, func() int { return int(math.Round(s.scenario.Load.LoginLookups.Draw(s.random))) },
-		func() *peer { return s.startClient(true, nil) }).summarize()
+	result.Login = s.runSessions(s.Logins, s.drawLoginSize, func() *peer { return s.startClient(true, nil) }).summarize()
 	return result
 }
 
@@ -233,6 +246,7 @@ func (s *study) measureSteadyLoad(result *Result, clients []*peer) {
 	for name, traffic := range s.sumMessages().subtract(before) {
 		result.Messages[name] = computeCost(traffic, count)
 	}
+	delete(result.Messages, "validation") // Most of it belongs to the first heartbeats of a group.
 }
 
 // measureState stops the clients, and measures the heap that becomes free.
@@ -240,8 +254,8 @@ func (s *study) measureState(result *Result, clients []*peer) {
 	var nodes []any
 	for _, client := range clients {
 		result.Routes += len(client.node.Router.Routes())
-		nodes, client.leavesAt = append(nodes, client.node), 0
-		client.stop()
+		nodes = append(nodes, client.node)
+		client.stopAsClient()
 	}
 	// Pending timers refer to the clients.
 	s.clock.RunFor(idleTimeout)

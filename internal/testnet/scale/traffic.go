@@ -2,6 +2,7 @@ package scale
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/netip"
 	"time"
@@ -34,7 +35,11 @@ func (e chargingEnv) After(delay time.Duration, callback func()) env.Cancel {
 }
 
 func (e chargingEnv) Send(to netip.AddrPort, datagram []byte) {
-	s, account := e.peer.study, e.peer.study.account
+	if !e.IsRunning() {
+		return
+	}
+	s := e.peer.study
+	account := cmp.Or(s.account, s.defaultAccount)
 	if account != nil {
 		account.Bytes += uint64(len(datagram) + link.HeaderBytes)
 		account.Datagrams++
@@ -78,7 +83,7 @@ func (t trafficByType) subtract(earlier trafficByType) trafficByType {
 	return growth
 }
 
-// sumMessages returns what all peers have sent.
+// sumMessages returns what all peers have sent, except heartbeats.
 func (s *study) sumMessages() trafficByType {
 	sum := maps.Clone(s.stoppedMessages)
 	for _, p := range s.peers {
@@ -86,8 +91,6 @@ func (s *study) sumMessages() trafficByType {
 			sum.addMessages(p.node)
 		}
 	}
-	// Most of these belong to the heartbeats.
 	delete(sum, "heartbeat")
-	delete(sum, "validation")
 	return sum
 }

@@ -1,0 +1,95 @@
+package scale
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+// batchResult holds the measurements of sampled groups that ran together.
+type batchResult struct {
+	measured, first, login *tally
+	messages               report.TrafficByName
+	// busiestUploads has one value for each group, and loginMappings one for each login behind NAT.
+	busiestUploads, loginMappings []float64
+}
+
+func newBatchResult() *batchResult {
+	return &batchResult{measured: newTally(), first: newTally(), login: newTally()}
+}
+
+func (b *batchResult) merge(other *batchResult) {
+	b.measured.mergeLatencies(other.measured)
+	b.first.mergeLatencies(other.first)
+	b.login.mergeLatencies(other.login)
+	b.messages.Merge(other.messages)
+	b.busiestUploads = append(b.busiestUploads, other.busiestUploads...)
+	b.loginMappings = append(b.loginMappings, other.loginMappings...)
+}
+
+func (t *tally) mergeLatencies(other *tally) {
+	report.AddCounts(t.withRoute.milliseconds, other.withRoute.milliseconds)
+	report.AddCounts(t.withoutRoute.milliseconds, other.withoutRoute.milliseconds)
+}
+
+// runBatch runs all samples of options at the same time.
+func runBatch(ctx context.Context, loaded *scenario.Scenario, options RateOptions) (*batchResult, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	s := newStudy(ctx, loaded, Options{Groups: options.Groups})
+	s.hasWholeLoad = true
+	w := newWorkload(s, options)
+	for _, g := range w.samples {
+		g.sendHeartbeats()
+	}
+	s.runFor(heartbeatLead)
+	s.defaultAccount = new(report.Traffic)
+	s.runFor(options.Warmup)
+	for _, p := range w.crashingMembers {
+		p.host.Suspend()
+	}
+	if options.Duration > 0 {
+		w.measureTraffic()
+	}
+	s.runFor(options.computeLoadDuration() - options.Warmup - options.Duration + s.getSessionDuration())
+	for _, client := range w.loginClients {
+		if mappingCount := client.link.Stats().PeakMappings; mappingCount > 0 {
+			w.result.loginMappings = append(w.result.loginMappings, float64(mappingCount))
+		}
+	}
+	return w.result, cmp.Or(ctx.Err(), s.checkLookups())
+}
+
+// measureTraffic runs for Duration, and records what all peers and the busiest members sent.
+func (w *workload) measureTraffic() {
+	before, sentBytes := w.study.sumMessages(), map[*peer]uint64{}
+	for _, g := range w.samples {
+		for _, p := range g.members {
+			sentBytes[p] = p.link.Stats().SentBytes
+		}
+	}
+	w.study.runFor(w.Duration)
+	for _, g := range w.samples {
+		var maxBytes uint64
+		for _, p := range g.members {
+			if p.profile.Role == link.Honest {
+				maxBytes = max(maxBytes, p.link.Stats().SentBytes-sentBytes[p])
+			}
+		}
+		w.result.busiestUploads = append(w.result.busiestUploads, float64(maxBytes)/w.Duration.Seconds())
+	}
+	w.result.messages = report.TrafficByName(w.study.sumMessages().subtract(before))
+}
+
+// runFor advances virtual time by duration, or until the run has failed or is cancelled.
+func (s *study) runFor(duration time.Duration) {
+	const step = 10 * time.Millisecond
+	for end := s.clock.Now() + duration; s.clock.Now() < end && s.ctx.Err() == nil && s.err == nil; {
+		s.clock.RunFor(min(step, end-s.clock.Now()))
+	}
+}

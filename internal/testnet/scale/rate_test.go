@@ -1,0 +1,150 @@
+package scale
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/scenario"
+)
+
+const smallGroupSize = 16
+
+// loadSmallCase returns two groups of 16 under 20 lookups a second, in a ring that needs two hops.
+func loadSmallCase(t *testing.T) (*scenario.Scenario, RateOptions) {
+	t.Helper()
+	s, err := scenario.Load("../../../scenarios/reference.toml")
+	require.NoError(t, err)
+	s.Pollen.GroupSize, s.Attack.Share = smallGroupSize, 0
+	s.Network.NAT, s.Load.LookupTimeout = nil, 2*time.Second
+	return s, RateOptions{Groups: 128, Samples: 2, Rate: 10, Warmup: time.Second, Duration: 2 * time.Second}
+}
+
+func measureRate(t *testing.T, s *scenario.Scenario, options RateOptions) *RateResult {
+	t.Helper()
+	result, err := MeasureRate(t.Context(), s, options)
+	require.NoError(t, err)
+	return result
+}
+
+func TestMeasureRateReportsEachKindOfLookup(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	s.Load.AbsentKeyShare, options.CachedShare = 0.3, 0.5
+	options.FirstLookups, options.Logins, options.LoginKeys = 5, 1, 2
+	result := measureRate(t, s, options)
+
+	lookups := result.Lookups
+	assert.InDelta(t, 40, lookups.Count, 15)
+	assert.Equal(t, []int{5, 2}, []int{result.First.Count, result.Login.Count})
+	assert.InDelta(t, 3, float64(lookups.SuccessShare+result.First.SuccessShare+result.Login.SuccessShare), 0)
+	assert.InDelta(t, 0.5, float64(lookups.CachedShare), 0.25)
+	const quorum = 11
+	assert.Greater(t, float64(result.Messages["vote_reply"].Datagrams), float64(quorum-2))
+	assert.Positive(t, result.Messages["referral"].Datagrams)
+	assert.Greater(t, float64(lookups.Datagrams), float64(2*quorum))
+	assert.Less(t, float64(lookups.Datagrams), float64(5*smallGroupSize), "the warm-up is not counted")
+	groupUpload := options.Rate * float64(lookups.Bytes)
+	assert.Greater(t, float64(result.BusiestUpload.Max), groupUpload/smallGroupSize/2)
+	assert.Less(t, float64(result.BusiestUpload.Max), groupUpload/2)
+}
+
+func TestSplitSamplesKeepsAllGroupsAndFirstLookups(t *testing.T) {
+	var total RateOptions
+	for _, batch := range (RateOptions{Rate: 50, Samples: 10, FirstLookups: 7, Logins: 3}).splitSamples() {
+		assert.LessOrEqual(t, batch.Samples, 4)
+		total.Samples, total.FirstLookups = total.Samples+batch.Samples, total.FirstLookups+batch.FirstLookups
+		total.Logins += batch.Logins
+	}
+	assert.Equal(t, RateOptions{Samples: 10, FirstLookups: 7}, total)
+}
+
+func TestMeasureRateMergesBatchesAndNamesLoginsThatItCannotRun(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	options.Rate, options.Warmup, options.Duration, options.Logins = 0.1, 0, time.Second, maxBatchClients
+	s.Pollen.GroupSize, options.Samples, options.FirstLookups = 4, maxBatchGroups+1, 3
+	result := measureRate(t, s, options)
+	assert.Equal(t, []int{3, 0}, []int{result.First.Count, result.Login.Count})
+	assert.Contains(t, result.Note, "logins were not measured: 128 groups at rate 0.1")
+}
+
+func TestSeedReproducesMeasureRate(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	options.Samples = 1
+	first := measureRate(t, s, options).Lookups
+	assert.Equal(t, first, measureRate(t, s, options).Lookups)
+	s.Seed++
+	assert.NotEqual(t, first, measureRate(t, s, options).Lookups)
+}
+
+func TestMeasureRateSendsTheLoadThroughTheUplinks(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	options.Samples = 1
+	calm := measureRate(t, s, options).Lookups.Milliseconds.P50
+	options.CongestedShare = 1
+	assert.Greater(t, measureRate(t, s, options).Lookups.Milliseconds.P50, calm+1000)
+}
+
+func TestMeasureRateCountsLookupsWithoutAQuorumAsFailures(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	options.Samples, options.CrashShare = 1, 1
+	result := measureRate(t, s, options)
+	assert.Positive(t, result.Lookups.Count)
+	assert.Zero(t, result.Lookups.SuccessShare)
+	assert.Zero(t, result.BusiestUpload.Max)
+}
+
+func TestMeasureRateFailsOnAWrongAnswer(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	s.Attack.Share, s.Attack.Strategies = 1, []string{"deny_existence"}
+	_, err := MeasureRate(t.Context(), s, options)
+	assert.ErrorContains(t, err, "wrong answer")
+}
+
+func TestIsExpectedRecordRejectsEveryDifference(t *testing.T) {
+	expected := &record.Record{Sequence: 2, Value: []byte("a")}
+	assert.True(t, isExpectedRecord(new(*expected), expected))
+	assert.True(t, isExpectedRecord(nil, nil))
+	assert.False(t, isExpectedRecord(expected, nil))
+	for _, actual := range []*record.Record{nil, {Sequence: 1, Value: []byte("a")}, {Sequence: 2, Value: []byte("b")}} {
+		assert.False(t, isExpectedRecord(actual, expected), actual)
+	}
+}
+
+func TestMeasureRateStopsWhenCancelled(t *testing.T) {
+	s, options := loadSmallCase(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	options.CrashShare = 1
+	_, err := MeasureRate(ctx, s, options)
+	assert.ErrorIs(t, err, context.Canceled)
+}
+
+func TestMeasureRateRejectsInvalidOptions(t *testing.T) {
+	s, valid := loadSmallCase(t)
+	for message, change := range map[string]func(*RateOptions){
+		"groups is 100":  func(o *RateOptions) { o.Groups = 100 },
+		"samples is 129": func(o *RateOptions) { o.Samples = 129 },
+		"rate is 0":      func(o *RateOptions) { o.Rate = 0 },
+		"rate is NaN":    func(o *RateOptions) { o.Rate = math.NaN() },
+		"0, 1.5 and 0":   func(o *RateOptions) { o.CrashShare = 1.5 },
+		"-1 logins":      func(o *RateOptions) { o.Logins = -1 },
+		"measurement 1h": func(o *RateOptions) { o.Duration = time.Hour },
+		"limit is 50000": func(o *RateOptions) { o.Rate = 1e6 },
+	} {
+		options := valid
+		change(&options)
+		_, err := MeasureRate(t.Context(), s, options)
+		assert.ErrorContains(t, err, message)
+	}
+}
