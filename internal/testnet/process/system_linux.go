@@ -115,7 +115,8 @@ func readCPUTime(processID int) time.Duration {
 	return time.Duration(used.Nano())
 }
 
-// readIdleTime sums over the cores on which this process may run. A tickless kernel measures it, and does not sample it.
+// readIdleTime sums over the cores on which this process may run.
+// A tickless kernel measures that time, and does not sample it.
 func readIdleTime() time.Duration {
 	var allowed unix.CPUSet
 	_ = unix.SchedGetaffinity(0, &allowed) // It fails only with over 1,024 cores.

@@ -11,7 +11,8 @@ import (
 // otherCause covers membership statements, registration, NAT traversal, watches and every type that is not listed.
 const otherCause = "membership_and_other"
 
-// typesByCause lists the keys of transport.Stats.Sent for each cause. A vote counts as a read even if it answers a write.
+// typesByCause lists the keys of transport.Stats.Sent for each cause.
+// A vote counts as a read even if it answers a write.
 var typesByCause = map[string][]string{
 	"reads_and_votes": {
 		"read", "read_batch", "vote_reply", "record_vote_reply", "vote_batch", "vote_list",

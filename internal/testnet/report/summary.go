@@ -50,8 +50,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 			r.Processes.OneSlotMemoryMB.P50, r.Processes.OneSlotMemoryMB.Max, r.Processes.CPUPercent.P50)
 	}
 	if m := r.Machines; m != nil {
-		printLine("Machines", "%d: CPU p50 %.0f%%, max %.0f%% (machine %d); busy p50 %.0f%%; memory p50 %.0f MB, max %.0f MB",
-			m.Count, m.CPUPercent.P50, m.CPUPercent.Max, m.Busiest[0], m.BusyPercent.P50, m.PeakMemoryMB.P50, m.PeakMemoryMB.Max)
+		printLine("Machines",
+			"%d: CPU p50 %.0f%%, max %.0f%% (machine %d); busy p50 %.0f%%; memory p50 %.0f MB, max %.0f MB",
+			m.Count, m.CPUPercent.P50, m.CPUPercent.Max, m.Busiest[0], m.BusyPercent.P50,
+			m.PeakMemoryMB.P50, m.PeakMemoryMB.Max)
 	}
 	if len(r.MissingMachines) > 0 {
 		printLine("Missing", "machines %v, of which %v rejoined", r.MissingMachines, r.RestartedMachines)

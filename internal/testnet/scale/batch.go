@@ -3,7 +3,10 @@ package scale
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
@@ -34,6 +37,29 @@ func (b *batchResult) merge(other *batchResult) {
 func (t *tally) mergeLatencies(other *tally) {
 	report.AddCounts(t.withRoute.milliseconds, other.withRoute.milliseconds)
 	report.AddCounts(t.withoutRoute.milliseconds, other.withoutRoute.milliseconds)
+}
+
+// runBatches adds the results of batches to b. Each has its own seed, from firstIndex plus its index.
+func (b *batchResult) runBatches(
+	ctx context.Context, loaded *scenario.Scenario, batches []RateOptions, firstIndex, workerCount int,
+) error {
+	var mutex sync.Mutex
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	for index, batch := range batches {
+		reseeded := *loaded
+		reseeded.Seed += uint64(firstIndex+index) << 32
+		workers.Go(func() error {
+			result, err := runBatch(ctx, &reseeded, batch)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				b.merge(result)
+			}
+			return err
+		})
+	}
+	return workers.Wait()
 }
 
 // runBatch runs all samples of options at the same time.

@@ -100,7 +100,8 @@ func (p *peer) start(options routing.Options) (rpc.Transport, *rpc.Mux) {
 	s, mux, uploadLimit := p.study, new(rpc.Mux), p.study.scenario.Pollen.UploadLimit
 	p.host = s.clock.AddHost("peer", p.link.Address())
 	if s.hasWholeLoad && p.profile.Role == link.Honest {
-		p.host.SetClockOffset(time.Duration(s.scenario.Network.ClockOffsetSeconds.Draw(p.host.Random()) * float64(time.Second)))
+		seconds := s.scenario.Network.ClockOffsetSeconds.Draw(p.host.Random())
+		p.host.SetClockOffset(time.Duration(seconds * float64(time.Second)))
 	}
 	e := chargingEnv{p.host, p}
 	var colluder *adversary.Colluder

@@ -8,8 +8,6 @@ import (
 	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
@@ -20,7 +18,8 @@ const (
 	maxBatchGroups = 20
 	maxWorkers     = 4
 	// maxBatchClients limits the memory of one batch to about 10 GB.
-	maxBatchClients = 50_000
+	maxBatchClients = 20_000
+	maxBatchLogins  = 30
 	// maxLoadDuration is short, because no group replaces a member under load.
 	maxLoadDuration = 5 * time.Minute
 	// maxLoginWarmup is short, because the groups of all keys of a login must run together.
@@ -95,11 +94,16 @@ func (o RateOptions) splitSamples() []RateOptions {
 	return batches
 }
 
-// planLogins returns the batch of the logins, with one group for each key of the largest, if the ring has as many.
-func (o RateOptions) planLogins(loaded *scenario.Scenario) RateOptions {
+// splitLogins returns batches with one group for each key of the largest login, if the ring has as many.
+func (o RateOptions) splitLogins(loaded *scenario.Scenario) (batches []RateOptions) {
 	keyCount := cmp.Or(o.LoginKeys, int(math.Round(loaded.Load.LoginLookups.Quantile(1))))
-	o.Samples, o.Warmup, o.Duration, o.FirstLookups = max(1, min(keyCount, o.Groups)), min(o.Warmup, maxLoginWarmup), 0, 0
-	return o
+	o.Samples, o.Warmup = max(1, min(keyCount, o.Groups)), min(o.Warmup, maxLoginWarmup)
+	o.Duration, o.FirstLookups = 0, 0
+	for remaining := o.Logins; remaining > 0; remaining -= maxBatchLogins {
+		o.Logins = min(remaining, maxBatchLogins)
+		batches = append(batches, o)
+	}
+	return batches
 }
 
 // RateResult holds the figures of MeasureRate. Bytes are at the IP layer, summed over the whole network.
@@ -139,37 +143,24 @@ func MeasureRate(ctx context.Context, loaded *scenario.Scenario, options RateOpt
 	if err := batches[len(batches)-1].checkBatchSize(); err != nil {
 		return nil, err
 	}
-	if options.Logins > 0 {
-		logins := options.planLogins(loaded)
-		if err := logins.checkBatchSize(); err != nil {
-			result.Note = "logins were not measured: " + err.Error()
-		} else {
-			batches = append(batches, logins)
+	loginBatches := options.splitLogins(loaded)
+	if len(loginBatches) > 0 {
+		if err := loginBatches[0].checkBatchSize(); err != nil {
+			result.Note, loginBatches = "logins were not measured: "+err.Error(), nil
 		}
 	}
-	measured := make([]*batchResult, len(batches))
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
-	for index, batch := range batches {
-		reseeded := *loaded
-		reseeded.Seed += uint64(index) << 32
-		workers.Go(func() (err error) {
-			measured[index], err = runBatch(ctx, &reseeded, batch)
-			return err
-		})
-	}
-	if err := workers.Wait(); err != nil {
+	total := newBatchResult()
+	if err := total.runBatches(ctx, loaded, batches, 0, min(runtime.GOMAXPROCS(0), maxWorkers)); err != nil {
 		return nil, err
 	}
-	result.summarizeBatches(measured)
+	if err := total.runBatches(ctx, loaded, loginBatches, len(batches), 1); err != nil {
+		return nil, err
+	}
+	result.summarizeBatches(total)
 	return result, nil
 }
 
-func (r *RateResult) summarizeBatches(batches []*batchResult) {
-	total := newBatchResult()
-	for _, batch := range batches {
-		total.merge(batch)
-	}
+func (r *RateResult) summarizeBatches(total *batchResult) {
 	r.Lookups, r.Messages = total.measured.summarize(), map[string]Cost{}
 	count := report.Number(r.Lookups.Count)
 	r.Lookups.Cost = computeCost(total.messages.Sum(), count)
@@ -177,5 +168,6 @@ func (r *RateResult) summarizeBatches(batches []*batchResult) {
 		r.Messages[name] = computeCost(traffic, count)
 	}
 	r.First, r.Login = total.first.summarize().Latency, total.login.summarize().Latency
-	r.BusiestUpload, r.LoginMappings = report.NewQuantiles(total.busiestUploads), report.NewQuantiles(total.loginMappings)
+	r.BusiestUpload = report.NewQuantiles(total.busiestUploads)
+	r.LoginMappings = report.NewQuantiles(total.loginMappings)
 }

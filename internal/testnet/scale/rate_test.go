@@ -64,14 +64,22 @@ func TestSplitSamplesKeepsAllGroupsAndFirstLookups(t *testing.T) {
 	assert.Equal(t, RateOptions{Samples: 10, FirstLookups: 7}, total)
 }
 
-func TestMeasureRateMergesBatchesAndNamesLoginsThatItCannotRun(t *testing.T) {
+func TestMeasureRateMergesBatches(t *testing.T) {
 	t.Parallel()
 	s, options := loadSmallCase(t)
-	options.Rate, options.Warmup, options.Duration, options.Logins = 0.1, 0, time.Second, maxBatchClients
-	s.Pollen.GroupSize, options.Samples, options.FirstLookups = 4, maxBatchGroups+1, 3
+	s.Pollen.GroupSize, options.Groups, options.Rate = 4, 32, 0.1
+	options.Samples, options.FirstLookups, options.Logins, options.LoginKeys = maxBatchGroups+1, 3, maxBatchLogins+1, 1
 	result := measureRate(t, s, options)
-	assert.Equal(t, []int{3, 0}, []int{result.First.Count, result.Login.Count})
-	assert.Contains(t, result.Note, "logins were not measured: 128 groups at rate 0.1")
+	assert.Equal(t, []int{3, maxBatchLogins + 1}, []int{result.First.Count, result.Login.Count})
+}
+
+func TestMeasureRateNamesLoginsThatItCannotRun(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	s.Pollen.GroupSize, options.Samples, options.Rate, options.Logins = 4, 1, 30, maxBatchLogins
+	result := measureRate(t, s, options)
+	assert.Zero(t, result.Login.Count)
+	assert.Contains(t, result.Note, "logins were not measured: 128 groups at rate 30")
 }
 
 func TestSeedReproducesMeasureRate(t *testing.T) {
@@ -140,7 +148,7 @@ func TestMeasureRateRejectsInvalidOptions(t *testing.T) {
 		"0, 1.5 and 0":   func(o *RateOptions) { o.CrashShare = 1.5 },
 		"-1 logins":      func(o *RateOptions) { o.Logins = -1 },
 		"measurement 1h": func(o *RateOptions) { o.Duration = time.Hour },
-		"limit is 50000": func(o *RateOptions) { o.Rate = 1e6 },
+		"limit is 20000": func(o *RateOptions) { o.Rate = 1e6 },
 	} {
 		options := valid
 		change(&options)

@@ -57,7 +57,8 @@ func newWorkload(s *study, options RateOptions) *workload {
 		prefix := keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth)
 		// The finger differs in the first bit after the first digit. In a ring of one digit, it is the group itself.
 		finger := keyspace.Prefix{Bits: prefix.Bits ^ 1<<(keyspace.MaxPrefixLength-fingerBits-1)}
-		w.samples = append(w.samples, &sample{history: s.getGroup(prefix.FirstKey()), finger: s.getGroup(finger.FirstKey())})
+		g := &sample{history: s.getGroup(prefix.FirstKey()), finger: s.getGroup(finger.FirstKey())}
+		w.samples = append(w.samples, g)
 	}
 	w.findNames()
 	w.selectFaultyMembers()
@@ -94,7 +95,8 @@ func (w *workload) findNames() {
 func (w *workload) selectFaultyMembers() {
 	for _, g := range w.samples {
 		for _, p := range g.members {
-			isCongested, isCrashing := w.study.random.Float64() < w.CongestedShare, w.study.random.Float64() < w.CrashShare
+			isCongested := w.study.random.Float64() < w.CongestedShare
+			isCrashing := w.study.random.Float64() < w.CrashShare
 			if isCongested && p.profile.Role == link.Honest {
 				p.link.SetConditions(link.Conditions{Saturation: congestedUplink})
 			}
