@@ -132,8 +132,21 @@ func (r *productionRun) crashMembers(victims []*process) {
 	r.restartProcesses(victims...)
 }
 
+// crashLastRangeWithoutSupervisor stalls the range whose recovery only the supervisor orders. Its outage counts from the
+// supervisor's return.
+func (r *productionRun) crashLastRangeWithoutSupervisor() {
+	require.Equal(r.t, groupCount-1, r.faultCount%groupCount, "index of the group")
+	victims, start := r.chooseVictims(26, productionFaultLimit/2), r.getTime()
+	r.killProcesses(append(victims, r.supervisor)...)
+	time.Sleep(maxOutageDuration)
+	r.history.Outages = append(r.history.Outages, interval{start, r.getTime()})
+	r.recordOutage(func() { r.restartProcesses(r.supervisor) })
+	r.restartProcesses(victims...)
+}
+
 // crashWithoutSupervisor must be the last fault: a supervisor needs minutes to fill its registry again.
 func (r *productionRun) crashWithoutSupervisor() {
+	require.Zero(r.t, r.faultCount%groupCount, "index of the group, whose arbiter must order its recovery")
 	victims := append(r.chooseVictims(26, productionFaultLimit/2), r.supervisor)
 	r.mayRefuseWrites = true
 	r.recordOutage(func() { r.killProcesses(victims...) })
@@ -185,6 +198,7 @@ func (r *productionRun) listFaults() []fault {
 		{"both groups crash to a bare majority", func() { r.crashMembers(r.chooseVictims(31, 31)) }},
 		{"all killed", r.killAllProcesses},
 		{"all restored from backups", r.restoreWholeNetwork},
+		{"26 members of the last range crash in a supervisor outage", r.crashLastRangeWithoutSupervisor},
 		{"26 members crash without the supervisor", r.crashWithoutSupervisor},
 	}
 }

@@ -25,7 +25,7 @@ const (
 	// longFault is longer than failure detection with the heartbeat of a local network.
 	longFault = 5 * time.Second
 	// maxRoundDuration bounds the load and the watches of one round. A round of production takes about half of it.
-	maxRoundDuration     = 20 * time.Minute
+	maxRoundDuration     = 40 * time.Minute
 	maxPrintedViolations = 10
 )
 
