@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
@@ -116,9 +114,7 @@ func (w *keyWrite) handleFence(result roundResult) {
 	newer := result.base
 	// Few members may hold it. Later reads must still return it, or each attempt would begin with the older base.
 	w.client.cache.remember(observation{GetResult: GetResult{Record: newer}})
-	if result.err == nil {
-		w.fenceConfig = w.fence.findAcceptingConfig()
-	}
+	w.fenceConfig = result.config
 	switch {
 	case errors.Is(result.err, errContested) || errors.Is(result.err, errEarlierEra) && w.last.owner != nil:
 		w.backOff()
@@ -143,24 +139,15 @@ func (w *keyWrite) handleFence(result roundResult) {
 	}
 }
 
-// checkFenceAge fails if the votes of the successful round sent prove nothing about the fence. Equal fences of two devices
-// have one version, so a new member copies either. The votes reveal that, unless a second handoff has undone it.
-func (w *keyWrite) checkFenceAge(sent *round) error {
-	if w.fence == nil {
-		return nil
-	}
-	first, last := w.fenceConfig, sent.findAcceptingConfig()
-	if last.Epoch <= first.Epoch+1 {
+// checkFenceAge fails if the votes of last, which has accepted the record, prove nothing about the fence. Equal fences
+// of two devices have one version, so a new member copies either. The votes reveal that, unless a second handoff has
+// undone it.
+func (w *keyWrite) checkFenceAge(last *ring.Config) error {
+	first := w.fenceConfig
+	if w.fence == nil || last.Epoch <= first.Epoch+1 {
 		return nil
 	}
 	return fmt.Errorf("%w: the group changed from %s to %s during a conditional write", ErrUnavailable, first.Ref, last.Ref)
-}
-
-// findAcceptingConfig returns the configuration whose quorum has accepted r, during the callback of its success.
-func (r *round) findAcceptingConfig() *ring.Config {
-	tallies := r.call.ListTallies()
-	index := slices.IndexFunc(tallies, func(t *collection.Tally) bool { return t.IsDecisive(r.listAccepting(t)) })
-	return tallies[index].Config()
 }
 
 // backOff starts another attempt after a random delay. It leaves the write window meanwhile, so that it blocks no other name.

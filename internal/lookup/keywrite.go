@@ -241,7 +241,7 @@ func (w *keyWrite) send() {
 			return
 		}
 		c.rememberSaved(w.signed)
-		w.queue.finishWrite(cmp.Or(c.checkExpiry(w.signed, options, result.time), w.checkFenceAge(r)))
+		w.queue.finishWrite(cmp.Or(c.checkExpiry(w.signed, options, result.time), w.checkFenceAge(result.config)))
 	}
 	w.startRound(r)
 }

@@ -61,8 +61,9 @@ type round struct {
 
 // roundResult is a success if err is nil.
 type roundResult struct {
-	err    error
-	index  int
+	err   error
+	index int
+	// config has accepted the write, or is that of errEarlierEra.
 	config *ring.Config
 	// rival is set with errContested. For a single entry, a quorum holds no higher rival.
 	rival *record.Record
@@ -206,7 +207,8 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	if !t.IsDecisive(r.listAccepting(t)) {
 		return false
 	}
-	c, first, result := r.client, r.write.Records[0], roundResult{base: r.base, isLatest: t.IsDecisive(t.ListLatest())}
+	c, first := r.client, r.write.Records[0]
+	result := roundResult{config: t.Config(), base: r.base, isLatest: t.IsDecisive(t.ListLatest())}
 	if r.write.NeedsTime {
 		median := t.FindMedianTime(t.Filter((*message.Vote).IsAcknowledgement))
 		if !median.IsUsable() && (first.Role != record.RoleRecord || expiresBetween(r.write.Records, time.Time{}, median.Time)) {
