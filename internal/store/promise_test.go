@@ -44,6 +44,26 @@ func TestStoreHoldsAPromiseOnlyAboveItsRecordInAnyOrder(t *testing.T) {
 	}
 }
 
+// A discard is not logged, so a restart brings the record back beside a promise that it covers.
+func TestExpiryOfADiscardedRecordDropsItsLaterPromise(t *testing.T) {
+	const nameCount = 40
+	f := newFixture(t, 1)
+	for index := range nameCount {
+		r := makeRecord(index, 1, 10)
+		r.ExpiresAt = 2
+		f.put(r)
+		f.Discard(r.Key())
+		f.put(makePromise(r, record.RolePromise))
+	}
+	f.waitForSync()
+	f.restart()
+	f.PruneExpired(2)
+	liveCount, _ := f.GetLiveUsage(wholeRing)
+	entryCount, _ := f.Usage(wholeRing)
+	require.Zero(t, liveCount)
+	require.EqualValues(t, nameCount, entryCount)
+}
+
 // Another peer lists only keys and versions, so its index may have a promise in place of a record.
 func TestListedEntryCoversOnlyALocalPromise(t *testing.T) {
 	stored := makeRecord(0, 2, 10)

@@ -167,13 +167,15 @@ func (s *Store) PruneExpired(unixSeconds uint64) {
 		return
 	}
 	s.earliestExpiry = math.MaxUint64
-	s.index.walk(func(entry *Entry) bool {
+	// The walk needs a snapshot, because indexRecord can remove a promise. A replay restores a discarded record beside
+	// a later promise that it covers.
+	snapshot := s.Snapshot()
+	snapshot.root.walk(func(entry *Entry) bool {
 		if entry.ExpiresAt == 0 || entry.Pruned {
 			return true
 		}
 		var r record.Record
 		if entry.ExpiresAt <= unixSeconds && !s.IsBacklogged() && s.readValue(entry.location(), &r) == nil {
-			// Replacing an entry does not change the shape of the index, so the walk stays valid.
 			pruned := r.Prune()
 			s.indexRecord(describeRecord(pruned), s.appendChange(frameRecord, pruned))
 			s.scheduleErasure(MaxErasureDelay)
