@@ -72,16 +72,18 @@ type quota struct {
 // computeFill returns the share of its cap that prefix has used. Headers stay for ever, so they count
 // only as far as the range has used its burst of new keys: they slow it down, but never fill it. A write of
 // newKeyCount keys needs room for all of them in the burst, or its debt would refuse the keys of others.
+// A name counts once, because only its first entry costs work.
 func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.Prefix, newKeyCount int) float64 {
 	bucket, rate := q.getBucket(rateAccount{prefix: prefix, countsKeys: true}), q.limits.KeyRate
 	burstShare := (float64(bucket.GetBacklog(now))/float64(rate.Interval) + float64(max(newKeyCount-1, 0))) / float64(rate.Burst)
-	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(q.limits.ComputeFill(s.Usage(prefix)), burstShare))
+	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(q.limits.ComputeFill(s.GetNameUsage(prefix)), burstShare))
 }
 
 // chargeKeys accounts for the keys that a write has added to prefix. Below the cap no key is refused, so
 // they use up at most the burst. A larger backlog would be due at the cap, as a refusal of all new keys.
 func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Prefix, keyCount int) {
-	account, rate, fill := rateAccount{prefix: prefix, countsKeys: true}, q.limits.KeyRate, q.limits.ComputeFill(s.Usage(prefix))
+	account, rate := rateAccount{prefix: prefix, countsKeys: true}, q.limits.KeyRate
+	fill := q.limits.ComputeFill(s.GetNameUsage(prefix))
 	maxKeyCount, bucket := rate.Burst, q.getBucket(account)
 	if fill >= 1 {
 		// computeFill admits no more than that, except in the write that reaches the cap.

@@ -60,3 +60,26 @@ func TestHeadersLimitTheRateOfNewKeysButNeverFillARange(t *testing.T) {
 	f.RunFor(2 * time.Duration(limits.KeyRate.Burst) * limits.KeyRate.Interval)
 	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(draft))
 }
+
+func TestPromisesAndFencesOfExistingNamesDoNotTakeARangeToItsCap(t *testing.T) {
+	f, limits := newFixture(t), DefaultLimits()
+	limits.MaxRecordCount, limits.KeyRate.Burst = 256, 16
+	f.voter.SetLimits(limits)
+	for role := range record.RoleCount {
+		for index := range limits.MaxRecordCount / 2 {
+			r := f.sign(record.Record{Name: fmt.Sprint("flood", index), Sequence: 1 + uint64(role), Kind: record.KindTombstone})
+			if role != record.RoleRecord {
+				r = f.buildPromise(r, role)
+			}
+			vote, _ := f.voteOn(r, message.WriteTerms{})
+			require.Equal(t, message.VoteSaved, vote.Status, "role %d of name %d", role, index)
+		}
+	}
+	// The flood has paid no work, so another owner must be able to add more than the burst of a range at its cap.
+	for index := range 2 * limits.KeyRate.Burst {
+		fill := f.voter.quota.computeFill(f.voter.env.Now(), f.voter.store, keyspace.Prefix{}, 1)
+		require.Less(t, fill, 0.7, "key %d", index)
+		planned := change{records: []*record.Record{f.signValue(fmt.Sprint("later", index), 1)}, newKeyCount: 1}
+		require.Equal(t, message.VoteSaved, f.voter.applyChange(Membership{Config: new(ring.Config)}, planned))
+	}
+}

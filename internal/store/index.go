@@ -50,7 +50,8 @@ type node struct {
 	recordCount, byteCount uint64
 	// liveCount and liveByteCount leave out the headers.
 	liveCount, liveByteCount uint64
-	promiseCount             uint64
+	// promiseCount includes the fences. repeatedCount counts those whose name has an entry with a lower role.
+	promiseCount, repeatedCount uint64
 	// digest is zero until it is computed.
 	digest Digest
 	// isShared means that a snapshot may refer to entries or children.
@@ -150,19 +151,23 @@ func (n *node) flatten(isKept func(*Entry) bool) {
 // refreshTotals recomputes the counts of n and invalidates its digest.
 func (n *node) refreshTotals() {
 	n.recordCount, n.byteCount, n.digest = uint64(len(n.entries)), 0, Digest{}
-	n.liveCount, n.liveByteCount, n.promiseCount = 0, 0, 0
+	n.liveCount, n.liveByteCount, n.promiseCount, n.repeatedCount = 0, 0, 0, 0
 	for index := range n.entries {
 		size := uint64(n.entries[index].Size)
 		if n.byteCount += size; !n.entries[index].isHeader {
 			n.liveCount, n.liveByteCount = n.liveCount+1, n.liveByteCount+size
 		} else if n.entries[index].Role != record.RoleRecord {
 			n.promiseCount++
+			if n.hasLowerRole(&n.entries[index]) {
+				n.repeatedCount++
+			}
 		}
 	}
 	if n.children != nil {
 		n.recordCount = n.children[0].recordCount + n.children[1].recordCount
 		n.byteCount = n.children[0].byteCount + n.children[1].byteCount
 		n.promiseCount = n.children[0].promiseCount + n.children[1].promiseCount
+		n.repeatedCount = n.children[0].repeatedCount + n.children[1].repeatedCount
 		n.liveCount = n.children[0].liveCount + n.children[1].liveCount
 		n.liveByteCount = n.children[0].liveByteCount + n.children[1].liveByteCount
 	}

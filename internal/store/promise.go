@@ -12,6 +12,25 @@ import (
 // CountPromises returns the number of promises and fences, which Usage includes.
 func (s *Store) CountPromises() uint64 { return s.index.promiseCount }
 
+// GetNameUsage is Usage, but counts the entries of one name once.
+func (s *Store) GetNameUsage(prefix keyspace.Prefix) (nameCount, byteCount uint64) {
+	selected := s.index.selectRange(prefix)
+	return selected.recordCount - selected.repeatedCount, selected.byteCount
+}
+
+// hasLowerRole reports whether the bucket n has an entry of the name of promise with a lower role. The entries of a name
+// share a bucket, unless more than bucketSize keys share record.SharedKeyBits.
+func (n *node) hasLowerRole(promise *Entry) bool {
+	for role := range promise.Role {
+		key := role.DeriveKey(promise.Role.DeriveKey(promise.Key))
+		_, found := n.search(&key)
+		if found {
+			return true
+		}
+	}
+	return false
+}
+
 // FindCovering returns the entry of key, or a higher local record whose promise has that key.
 func (s Index) FindCovering(key keyspace.Key) Entry {
 	entry, _ := s.Lookup(key)
