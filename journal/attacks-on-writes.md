@@ -47,4 +47,4 @@ Peers were killed, replaced, paused, partitioned and restarted together, with ha
 
 The checker tests P4 and P7 to P9, counters, and that no value of a write "without effect" is in any read or on any member's disk. It rejects five corruptions of each history.
 
-The tests of the JavaScript client of fa62737 pass against these peers, except the one that expects a ballot to outrank a record that was never sent. So do its Go examples. Reading found no loss of a promise in checkpoints, pruning, catch-up or joint votes, and no way to make a range full with promises.
+The tests of the JavaScript client of fa62737 pass against these peers, except the one that expects a ballot to outrank a record that was never sent. So do its Go examples. Reading found no loss of a promise in checkpoints, pruning, catch-up or joint votes, and no way to make a range full with promises. [A second tester](covered-promises.md#what-staging-found) staged those, and found a way to its cap.

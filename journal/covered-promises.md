@@ -34,3 +34,24 @@ Each has a test or a mutant.
 
 The first version of the model had a step for each filter and signature, and did not finish in four minutes. Both only enable further steps, so members now give them at once: 1 to 7 million states.
 Outside `spec/check`, `register.pml` also holds for three puts (3.3 million states), three conditional writes (2.1 million), and all kinds of call with a reader (2.3 million), with anti-entropy of records only.
+
+## What staging found
+
+A model that wrote none of this staged it in whole networks on virtual time, with groups of 16 and anti-entropy switched off. Each of 60 promises and fences was at 6 members, as after a quorum with 5 faulty ones, and 0 to 6 of those also had a covering record.
+None was lost on six seeds, in a handoff, joint votes, pruning, expiry, a catch-up, a recovery, a power loss, a compaction, a split, a merge or a reset. The tests fail if joint votes, the pruning or the catch-up treat the keys of a name separately.
+
+**A crash at each start.** A discard is not logged, so a replay can restore a record beside a later promise that it covers. When that record expired, `PruneExpired` removed the promise from the bucket that it was iterating over, and panicked.
+Any client can prepare that with its own key: records for single members before a slow handoff, and their promises after it. It was staged on one store only. The walk now uses a snapshot.
+Skipping such a promise in the replay would be wrong, because a later frame with a lower record replaces the discarded one, and the promise may be saved.
+
+**The cap without work.** Only the first entry of a name costs work, but all three counted towards the cap of headers. With a cap of 256, promises and fences for the 128 free names gave 384 entries, so other owners were limited to one burst of new keys.
+In fa62737 the second half of the cap cost work.
+
+| Option | Result |
+|---|---|
+| Work for each promise | Each put in a half-full range would need it, even one that adds no bytes |
+| A lower weight for promises | More names are free, and their records then pass the cap |
+| **The index counts a name once** | Up to two searches of a bucket for each of its promises, at each change of that bucket. The bound stays three entries for each name |
+
+**Open: pushes without an effect.** Anti-entropy fetches only what three members hold. A member stores no pushed fence that its record has reached, and nobody pushes a pruned record. So such an entry at one member stays a difference, and causes 41 to 53 pushes in 10 minutes.
+Storing those fences would let any reader add one to any name.
