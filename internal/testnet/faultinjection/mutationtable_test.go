@@ -84,7 +84,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"put_ignores_a_fence", registersPath,
-		[]string{"case allowsNewer && fence.Version.Compare(version) > 0:", "case false:"}, "skipped write",
+		[]string{"case terms.AllowsNewer && fence.Version.Compare(version) > 0:", "case false:"}, "skipped write",
 	},
 	{
 		"newer_base_not_tested", "internal/lookup/conditional.go",
@@ -92,7 +92,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"equal_records_share_a_fence", registersPath,
-		[]string{" || !v.holdsProof(r)", ""}, "skipped write: two conditional writes",
+		[]string{"stored != nil && stored.Signature == proof", "stored != nil"}, "skipped write: two conditional writes",
 	},
 	{
 		"contested_put_signs_again", "internal/lookup/keywrite.go",
