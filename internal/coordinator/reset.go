@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -55,6 +56,7 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		}
 		s.store.Sync(func() { request.Reply(reply) })
 	}
+	started, _ := s.groups.findOverlapping(m.Prefix)
 	switch {
 	case m.Step == message.ResetCheckReady:
 		request.Reply(s.checkReadyForReset(m.Prefix))
@@ -65,7 +67,13 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 	case m.Step == message.ResetListSealed:
 		s.hasResetWholeRing = s.hasResetWholeRing || s.network.Resets.FindLatest(m.Prefix).Covers(keyspace.Prefix{})
 		finish(s.listSealed(m.Prefix), nil)
-	case m.Step == message.ResetSample:
+	case m.Step == message.ResetSample && len(started) > 0:
+		finish(nil, fmt.Errorf("the reset has already started %s", started[0].ref))
+	case m.Step == message.ResetProbe && m.Draft != nil:
+		reset.Probe(s.Transport, m.Draft, m.Source, func(result message.ResetProbeResult) {
+			request.Reply(&message.ResetReply{Probe: result})
+		})
+	case m.Step == message.ResetSample || m.Step == message.ResetSampleWitnesses:
 		s.sampleFirstConfig(m.Prefix, func(draft *ring.Config, err error) { finish(&message.ResetReply{Draft: draft}, err) })
 	case m.Step == message.ResetStart && m.Draft != nil && m.Draft.Prefix == m.Prefix:
 		proof, err := s.startFirstConfig(m.Draft)
@@ -100,14 +108,14 @@ func (s *Supervisor) listSealed(prefix keyspace.Prefix) *message.ResetReply {
 
 // findResetEra returns the era of a first configuration of prefix.
 func (s *Supervisor) findResetEra(prefix keyspace.Prefix) (uint16, error) {
-	reset := s.network.Resets.FindLatest(prefix)
-	listed := reset.FindRange(prefix)
+	latest := s.network.Resets.FindLatest(prefix)
+	listed := latest.FindRange(prefix)
 	if listed == nil || prefix.Length > ring.MaxDepth {
-		return 0, fmt.Errorf("%s is not a group within one range of reset %d", prefix, reset.Number)
+		return 0, fmt.Errorf("%s is not a group within one range of reset %d", prefix, latest.Number)
 	}
 	for _, known := range s.listKnownConfigs(prefix) {
 		if known.Era > listed.Era {
-			return 0, fmt.Errorf("reset %d gives era %d to %s, but %s has era %d", reset.Number, listed.Era, prefix, known.Ref, known.Era)
+			return 0, fmt.Errorf("reset %d gives era %d to %s, but %s has era %d", latest.Number, listed.Era, prefix, known.Ref, known.Era)
 		}
 	}
 	return listed.Era, nil
@@ -115,10 +123,6 @@ func (s *Supervisor) findResetEra(prefix keyspace.Prefix) (uint16, error) {
 
 // sampleFirstConfig runs onDone with a draft, unless a sample of prefix is in progress: that request was a retransmission.
 func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring.Config, error)) {
-	if started, _ := s.groups.findOverlapping(prefix); len(started) > 0 {
-		onDone(nil, fmt.Errorf("the reset has already started %s", started[0].ref))
-		return
-	}
 	hasServingGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < s.network.Resets.GetLastNumber() })
 	if !s.maySampleForReset(hasServingGroup) {
 		onDone(nil, errRefilling)

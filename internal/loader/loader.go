@@ -87,6 +87,7 @@ const (
 	StepSeal    Step = "sealing the old members"
 	StepExport  Step = "reading the records"
 	StepWait    Step = "waiting for missing members"
+	StepProbe   Step = "checking that the missing members are gone"
 	StepSample  Step = "waiting for the supervisor to sample a group"
 	StepStart   Step = "starting the new group"
 	StepLoad    Step = "loading the records"
@@ -214,12 +215,8 @@ func (l *loader) publishResets(list *ring.ResetList) {
 			l.Env.After(0, onDone)
 			return
 		}
-		l.retryStep(StepPublish, r.prefix, func(onResult func(error)) {
-			l.driver.Publish(r.prefix, func(sealed []*ring.Proof, err error) {
-				l.plan.addProofs(sealed)
-				onResult(err)
-			})
-		}, func(err error) {
+		publish := func(onResult func(error)) { l.fetchSealedProofs(r.prefix, onResult) }
+		l.retryStep(StepPublish, r.prefix, publish, func(err error) {
 			if err != nil {
 				errs = append(errs, err)
 			}
@@ -232,6 +229,14 @@ func (l *loader) publishResets(list *ring.ResetList) {
 		}
 		l.fencedAt = l.Env.Now() + l.Network.Timing.GetFenceWait()
 		l.loadGroups()
+	})
+}
+
+// fetchSealedProofs has the supervisor store the reset, and adds the old configurations that it knows to the plan.
+func (l *loader) fetchSealedProofs(prefix keyspace.Prefix, onDone func(error)) {
+	l.driver.Publish(prefix, func(sealed []*ring.Proof, err error) {
+		l.plan.addProofs(sealed)
+		onDone(err)
 	})
 }
 
@@ -286,6 +291,12 @@ func (l *loader) reportStep(step Step, prefix keyspace.Prefix) {
 	l.OnProgress(l.progress)
 }
 
+func (l *loader) reportRetry(step Step, prefix keyspace.Prefix, cause error) {
+	progress := l.progress
+	progress.Step, progress.Prefix, progress.Cause = step, prefix, cause.Error()
+	l.OnProgress(progress)
+}
+
 // retryStep repeats attempt until it succeeds, a later reset has replaced this one, or stepTimeout has passed.
 func (l *loader) retryStep(step Step, prefix keyspace.Prefix, attempt func(onResult func(error)), onDone func(error)) {
 	deadline := l.Env.Now() + stepTimeout
@@ -297,9 +308,7 @@ func (l *loader) retryStep(step Step, prefix keyspace.Prefix, attempt func(onRes
 		case l.Env.Now() >= deadline:
 			onDone(fmt.Errorf("%w after %s of %s: %w", ErrUnavailable, stepTimeout, step, err))
 		default:
-			progress := l.progress
-			progress.Step, progress.Prefix, progress.Cause = step, prefix, err.Error()
-			l.OnProgress(progress)
+			l.reportRetry(step, prefix, err)
 			l.Env.After(retryInterval, func() { attempt(handleResult) })
 		}
 	}

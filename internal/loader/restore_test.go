@@ -81,6 +81,11 @@ func TestRestoreNeedsOnlySomeDirectoriesOfAGroup(t *testing.T) {
 			copyDisks(copies)
 			source := o.exportDisks(copies)
 			o.RestartPeers(copies)
+			if originalCount == 0 {
+				// The other 7 members could be serving behind a failed link, so empty peers must complete a majority.
+				require.ErrorContains(t, o.runReset(buildRestore(source)), "reaches 3 sampled peers, expected 6")
+				o.AddPeers(3)
+			}
 			require.NoError(t, o.runReset(buildRestore(source)))
 			o.RequireAllSaved()
 			o.WriteAll()

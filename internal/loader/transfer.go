@@ -34,6 +34,9 @@ type transfer struct {
 	// suppliers holds the sealed members of each old group that have supplied all their records, and supply grades them.
 	suppliers map[ring.Ref]ring.Slots
 	supply    supply
+	// witnesses are those of the last attempt. probeDeadline is zero until they have been probed.
+	witnesses     *ring.Config
+	probeDeadline time.Duration
 	// isRepeated is set once the commit has found a better source than the export had.
 	isRepeated bool
 	// first proves the first configuration of the new group, and route its latest one.
@@ -126,34 +129,11 @@ func (t *transfer) waitForMembers() {
 	t.reportStep(StepWait, t.prefix)
 	t.Env.After(retryInterval, func() {
 		isLastAttempt := t.Env.Now() >= t.deadline
-		startAttempt := func() {
-			t.driver.Publish(t.prefix, func(sealed []*ring.Proof, _ error) {
-				t.plan.addProofs(sealed)
-				t.sealSources(isLastAttempt)
-			})
-		}
 		if isLastAttempt && t.MembersGone {
-			t.waitUntilPeersAreReachable(startAttempt)
+			t.startLastAttempt()
 		} else {
-			startAttempt()
+			t.fetchSealedProofs(t.prefix, func(error) { t.sealSources(isLastAttempt) })
 		}
-	})
-}
-
-// waitUntilPeersAreReachable keeps an outage of the loader's or the supervisor's link from passing for the loss of the
-// members. A sample shows that both links work. The supervisor refuses one after an earlier run has started its draft.
-func (t *transfer) waitUntilPeersAreReachable(onReachable func()) {
-	hasDraft, _ := readState(t.Workspace, t.buildStateName("draft"), new(ring.Config))
-	if hasDraft {
-		onReachable()
-		return
-	}
-	t.requestDraft(func(_ *ring.Config, err error) {
-		if err != nil {
-			t.finishWithError(err)
-			return
-		}
-		onReachable()
 	})
 }
 
@@ -205,12 +185,16 @@ func (t *transfer) reviewSupply(isLastAttempt bool) {
 		t.waitForMembers()
 	case err != nil:
 		t.finishWithError(fmt.Errorf("%w; %s", err, sealedNote))
+	case t.outcome == OutcomeRollback:
+		t.confirmSilence(t.sampleGroup)
 	case t.outcome != OutcomeDiscarded || t.isNewEra:
 		t.sampleGroup()
 	case t.findHighestEra() >= maxEra:
 		t.finishWithError(fmt.Errorf("range %s cannot discard its records: the network has reached era %d", t.prefix, maxEra))
 	default:
-		t.finishWithNextRound(plannedRange{prefix: t.prefix, era: t.findHighestEra() + 1, isNewEra: true})
+		t.confirmSilence(func() {
+			t.finishWithNextRound(plannedRange{prefix: t.prefix, era: t.findHighestEra() + 1, isNewEra: true})
+		})
 	}
 }
 
@@ -226,28 +210,23 @@ func (t *transfer) findHighestEra() uint16 {
 // sampleGroup saves a draft, unless an earlier run has. A second draft would be a rival group.
 func (t *transfer) sampleGroup() {
 	t.reportStep(StepSample, t.prefix)
-	name, saved := t.buildStateName("draft"), new(ring.Config)
-	exists, err := readState(t.Workspace, name, saved)
+	name, draft := t.buildStateName("draft"), new(ring.Config)
+	exists, err := readState(t.Workspace, name, draft)
 	if exists || err != nil {
-		t.startGroup(saved, err)
+		t.startGroup(draft, err)
 		return
 	}
-	t.requestDraft(func(draft *ring.Config, err error) {
+	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
+		t.driver.SampleGroup(t.prefix, func(sampled *ring.Config, err error) {
+			draft = sampled
+			onResult(err)
+		})
+	}, func(err error) {
 		if err == nil {
 			err = writeState(t.Workspace, name, draft)
 		}
 		t.startGroup(draft, err)
 	})
-}
-
-func (t *transfer) requestDraft(onDone func(*ring.Config, error)) {
-	var sampled *ring.Config
-	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
-		t.driver.SampleGroup(t.prefix, func(draft *ring.Config, err error) {
-			sampled = draft
-			onResult(err)
-		})
-	}, func(err error) { onDone(sampled, err) })
 }
 
 func (t *transfer) startGroup(draft *ring.Config, err error) {

@@ -101,6 +101,10 @@ const (
 	ResetCheckReady
 	// ResetCheckSuccessors asks whether no group of Prefix seems to run with a revoked proof. Anyone may ask.
 	ResetCheckSuccessors
+	// ResetSampleWitnesses is ResetSample for a draft that is only probed, so a started group does not prevent it.
+	ResetSampleWitnesses
+	// ResetProbe asks the supervisor to ping the members of Draft and of Source.
+	ResetProbe
 )
 
 // ResetRequest asks the supervisor for its part in a reset. The reply is a ResetReply.
@@ -108,6 +112,7 @@ type ResetRequest struct {
 	Step   ResetStep
 	Prefix keyspace.Prefix
 	Draft  *ring.Config
+	Source *ring.Config
 }
 
 // Code implements wire.Value.
@@ -115,6 +120,12 @@ func (m *ResetRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Step)
 	m.Prefix.Code(c)
 	wire.Optional(c, &m.Draft)
+	wire.Optional(c, &m.Source)
+}
+
+// ResetProbeResult holds the members of the Draft and of the Source of a ResetProbe that have answered.
+type ResetProbeResult struct {
+	Witnesses, Members ring.Slots
 }
 
 // ResetReply answers ResetRequest, once the supervisor's list of resets is durable.
@@ -125,6 +136,7 @@ type ResetReply struct {
 	Proofs  []*ring.Proof
 	HasMore bool
 	Draft   *ring.Config
+	Probe   ResetProbeResult
 }
 
 // Code implements wire.Value.
@@ -133,4 +145,6 @@ func (m *ResetReply) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &m.Proofs, MaxResetProofs, wire.Ref[ring.Proof])
 	c.Flags(&m.HasMore)
 	wire.Optional(c, &m.Draft)
+	wire.Uint(c, &m.Probe.Witnesses)
+	wire.Uint(c, &m.Probe.Members)
 }

@@ -22,13 +22,16 @@ import (
 
 const (
 	callTimeout = 5 * time.Second
-	// sampleTimeout covers all rounds of the supervisor's challenges.
-	sampleTimeout = 30 * time.Second
+	// slowStepTimeout covers all rounds of the supervisor's challenges.
+	slowStepTimeout = 30 * time.Second
 	// certificateSize is about that of a reply with a certificate or a configuration, in bytes.
 	certificateSize = 3500
 )
 
 var callOptions = rpc.CallOptions{Timeout: callTimeout}
+
+// slowSteps are those in which the supervisor waits for peers.
+var slowSteps = []message.ResetStep{message.ResetSample, message.ResetSampleWitnesses, message.ResetProbe}
 
 // ErrRefused says that the supervisor has declined a step.
 var ErrRefused = errors.New("the supervisor refuses")
@@ -84,8 +87,8 @@ func callInformed[R message.Message](
 
 func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
 	timeout := callTimeout
-	if request.Step == message.ResetSample {
-		timeout = sampleTimeout
+	if slices.Contains(slowSteps, request.Step) {
+		timeout = slowStepTimeout
 	}
 	callInformed(d, d.network.Supervisor, request, timeout, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
@@ -138,9 +141,12 @@ func (d *Driver) Publish(prefix keyspace.Prefix, onDone func(sealed []*ring.Proo
 
 // SampleGroup has the supervisor draft a first configuration of prefix, which has no effect.
 func (d *Driver) SampleGroup(prefix keyspace.Prefix, onDone func(draft *ring.Config, err error)) {
-	request := &message.ResetRequest{Step: message.ResetSample, Prefix: prefix}
+	d.requestDraft(&message.ResetRequest{Step: message.ResetSample, Prefix: prefix}, onDone)
+}
+
+func (d *Driver) requestDraft(request *message.ResetRequest, onDone func(*ring.Config, error)) {
 	d.callSupervisor(request, func(reply *message.ResetReply, err error) {
-		if err == nil && (reply.Draft == nil || reply.Draft.Prefix != prefix) {
+		if err == nil && (reply.Draft == nil || reply.Draft.Prefix != request.Prefix) {
 			err = rpc.ErrUnexpectedReply
 		}
 		if err != nil {

@@ -14,6 +14,8 @@ import (
 type Source struct {
 	Config *ring.Config
 	Sealed ring.Slots
+	// Declined are the members that have answered, but may lack their records.
+	Declined ring.Slots
 }
 
 // Sources are the configurations from which the loader must read a range. With a quorum of sealed members in each,
@@ -34,7 +36,7 @@ type candidate struct {
 	message.Description
 	tag                message.Tag
 	isActive, isPolled bool
-	sealed             ring.Slots
+	sealed, declined   ring.Slots
 }
 
 // search is one run of Seal.
@@ -172,6 +174,9 @@ func (s *search) sealMember(c *candidate, slot int, finish func(isSealed bool)) 
 			finish(false)
 			return
 		}
+		if !reply.IsSealed {
+			c.declined = c.declined.With(slot)
+		}
 		s.describeAll(member, reply.Successors, func(isProven bool) {
 			s.completeCandidate(c, member, func() {
 				c.isActive = c.isActive || c.IsActivatedBy(reply.Activation)
@@ -245,7 +250,7 @@ func (s *search) buildSources() Sources {
 			sources.Proofs = append(sources.Proofs, c.Proof)
 		}
 		sources.IsComplete = sources.IsComplete && (c.isActive || c.IsComplete())
-		sources.Groups = append(sources.Groups, Source{c.Config, c.sealed})
+		sources.Groups = append(sources.Groups, Source{c.Config, c.sealed, c.declined})
 	}
 	sources.IsComplete = sources.IsComplete && s.prefix.IsCoveredBy(held)
 	return sources

@@ -6,6 +6,7 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/netupdate"
+	"pollen.example/pollen/internal/reset"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -35,7 +36,12 @@ func (s *supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		reply.Refusal = "the sender is not the loader"
 	case m.Step == message.ResetListSealed:
 		reply.Proofs = s.listSealed(m.Prefix)
-	case m.Step == message.ResetSample:
+	case m.Step == message.ResetProbe && m.Draft != nil:
+		reset.Probe(s.transport, m.Draft, m.Source, func(result message.ResetProbeResult) {
+			request.Reply(&message.ResetReply{Probe: result})
+		})
+		return
+	case m.Step == message.ResetSample || m.Step == message.ResetSampleWitnesses:
 		if reply.Draft = s.draftFirstConfig(m.Prefix); reply.Draft == nil {
 			reply.Refusal = "too few peers run"
 		}
