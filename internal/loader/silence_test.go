@@ -94,10 +94,10 @@ func TestIntermittentUplinkDiscardsNoRecord(t *testing.T) {
 		t.Run(string(step), func(t *testing.T) {
 			o := startOperator(t, 24, 0, shortenHeartbeat)
 			o.onEvent = func(event string) {
-				switch loader.Step(event) {
-				case step:
+				switch event {
+				case string(step):
 					o.cutUplink(o.Peers)
-				case loader.StepWait:
+				case string(loader.StepWait):
 					o.EndPartition()
 				}
 			}

@@ -22,7 +22,9 @@ func (o *operator) stallAllGroups() (survivors []ring.Contact) {
 		groups = append(groups, o.ListMembers(config))
 	}
 	for _, peer := range slices.Concat(groups...) {
-		isNeeded := func(members []*cluster.Peer) bool { return len(members) == minPromises && slices.Contains(members, peer) }
+		isNeeded := func(members []*cluster.Peer) bool {
+			return len(members) == minPromises && slices.Contains(members, peer)
+		}
 		if slices.ContainsFunc(groups, isNeeded) {
 			continue
 		}
