@@ -19,7 +19,48 @@ peers that started on their own directories while the command waited for a sampl
 **Cost.** One more sample for each range without a quorum. The real-process case took 87.3 s before and after, and now ends as `complete`.
 
 **Left open.** A rerun that has a saved draft skips the sample, which the supervisor would refuse. A loader that reaches the supervisor but no peer still passes. So does the only
-group of a closed network, whose sample may be one local peer.
+group of a closed network, whose sample may be one local peer. The next section replaces this fix.
+
+## Silence counts only beside witnesses
+
+A second model staged the three open ways, and two more: a firewall against only the members, and an uplink that works for the sample and fails again for the seal or the export.
+Each lost the range on virtual time. The sample had shown that *some* link worked at *another* time.
+
+**The rule.** Before a rollback or a discard, the loader and the supervisor each ping the old members and a fresh sample, the witnesses, at once. Both must reach a majority of a group's
+worth of witnesses, and neither may reach members that could have prevented the loss. A member that was sealed but not read counts as reached. Otherwise the attempt is repeated, for 15 minutes.
+
+| Option | Verdict |
+|---|---|
+| The new group's members as witnesses | A saved draft can be days old, and a discard has no group yet. A fresh sample serves both |
+| Only the supervisor probes | A loader that reaches no peer would discard what a few survivors could have supplied |
+| The supervisor repeats the search for sealed members | It would follow successors too. But members accept a seal only from a loader, and a ping needs no change in them |
+| The witnesses probe the members | It would cover a supervisor that is cut off with a whole group's worth of peers. It needs a request that makes peers call others, and a vote on their answers. Not built |
+| Separate requests for witnesses and members | A retransmission could move one of them into another interval |
+| Any member that answers only a ping blocks the loss | One colluder could block a repair for ever. Up to 11 get one more attempt: a majority of 33 that runs still exceeds that if the loader has read under 22 |
+| The same check for 22 to 42 survivors | They lose no write, and colluders could block the most common repair |
+| A majority of the sample | In a closed network the sample may be one local peer. The old group's size counts too |
+
+**Cost.** Two probes of up to 5 s for each lost group. A closed network that has really lost most of its peers looks exactly like the outage, so the operator must start peers, which may be empty,
+until a majority of the old size runs. A test that restored 3 directories of 10 into 3 peers contradicted the rule. It now requires the refusal, and then the same restore with 3 more peers.
+
+Real processes on tmpfs, with groups of 7, 60 records, `--members-gone --discard-records`, and a packet filter for 75 s. One run each:
+
+| Filter | Records readable, before | Now |
+|---|--:|--:|
+| Between the command and all 24 peers | 0 | 60 |
+| Between six peers of a closed network, and the seventh with the supervisor and the command | 0 | 60 |
+
+My first filter for the firewall matched by address, missed the command's packets, and so passed with both builds. The second matches by port.
+The manual's move took 75 s and its restore 52 s, with local timing. 200 campaign seeds, with 40 rollbacks, had no failure.
+
+**Left open.** A command behind a firewall still seals the range, which then serves nothing until it or a rerun reaches the members. A partition that leaves the supervisor and the command
+with enough peers for a new group passes for a loss.
+
+## A ring in which all groups have stalled
+
+In a variant of the campaign that stalls every group, two seeds had waited for a ready supervisor without end. The campaign's own supervisor did not know that request, and refused it as
+"not the loader". 0c3f2b7 had fixed that; undoing it brings the loop back in seed 93. With it, 200 seeds of the variant (155 such stalls) had no failure. The product's supervisor was not at fault:
+a new test stalls four groups of four, and a reset of one range repairs all, with a running, a restarted or an empty supervisor.
 
 ## Members with a conflicting list counted as gone
 
@@ -52,6 +93,9 @@ the invented records are loaded.
 | A reset of `*` loaded a group of one peer despite `min_group_size` | The only group could have any size | It has the minimum of a handoff |
 | `--archive ""`, as from an unset variable, and an archive of other ranges were ignored | | Both are errors before anything is signed |
 | Two concatenated archives of one size passed for the first | The manifest did not have to end at the trailer | It has to |
+
+The second model read the fixes of these three sections, and found no fault in them. One gap remains: a supervisor that knows no earlier group cannot tell that it had reached `min_group_size`.
+A restore of `*` may then load a smaller group, though the witnesses show that a majority of the archived size has just run.
 
 ## What held
 
