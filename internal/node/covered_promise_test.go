@@ -326,7 +326,8 @@ func TestPromiseSurvivesIfJointVotesRelyOnItsCoveringRecord(t *testing.T) {
 // or fence that its record has reached.
 func TestKnownBugRepairRepeatsAPromiseThatNoMemberStores(t *testing.T) {
 	slowtest.Skip(t)
-	for name, role := range map[string]record.Role{"rare fence": record.RoleFence, "rare pruned record": record.RolePromise} {
+	roles := map[string]record.Role{"rare fence": record.RoleFence, "rare pruned record": record.RolePromise}
+	for name, role := range roles {
 		t.Run(name, func(t *testing.T) {
 			n := startPromiseNetwork(t, 0)
 			n.IsCallDropped = nil

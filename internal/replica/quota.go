@@ -76,7 +76,8 @@ type quota struct {
 func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.Prefix, newKeyCount int) float64 {
 	bucket, rate := q.getBucket(rateAccount{prefix: prefix, countsKeys: true}), q.limits.KeyRate
 	burstShare := (float64(bucket.GetBacklog(now))/float64(rate.Interval) + float64(max(newKeyCount-1, 0))) / float64(rate.Burst)
-	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(q.limits.ComputeFill(s.GetNameUsage(prefix)), burstShare))
+	nameFill := q.limits.ComputeFill(s.GetNameUsage(prefix))
+	return max(q.limits.ComputeFill(s.GetLiveUsage(prefix)), min(nameFill, burstShare))
 }
 
 // chargeKeys accounts for the keys that a write has added to prefix. Below the cap no key is refused, so

@@ -67,7 +67,8 @@ func TestPromisesAndFencesOfExistingNamesDoNotTakeARangeToItsCap(t *testing.T) {
 	f.voter.SetLimits(limits)
 	for role := range record.RoleCount {
 		for index := range limits.MaxRecordCount / 2 {
-			r := f.sign(record.Record{Name: fmt.Sprint("flood", index), Sequence: 1 + uint64(role), Kind: record.KindTombstone})
+			name := fmt.Sprint("flood", index)
+			r := f.sign(record.Record{Name: name, Sequence: 1 + uint64(role), Kind: record.KindTombstone})
 			if role != record.RoleRecord {
 				r = f.buildPromise(r, role)
 			}

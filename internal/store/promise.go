@@ -18,8 +18,8 @@ func (s *Store) GetNameUsage(prefix keyspace.Prefix) (nameCount, byteCount uint6
 	return selected.recordCount - selected.repeatedCount, selected.byteCount
 }
 
-// hasLowerRole reports whether the bucket n has an entry of the name of promise with a lower role. The entries of a name
-// share a bucket, unless more than bucketSize keys share record.SharedKeyBits.
+// hasLowerRole reports whether the bucket n has an entry of the name of promise with a lower role. The entries of a
+// name share a bucket, unless more than bucketSize keys share record.SharedKeyBits.
 func (n *node) hasLowerRole(promise *Entry) bool {
 	for role := range promise.Role {
 		key := role.DeriveKey(promise.Role.DeriveKey(promise.Key))
