@@ -136,7 +136,7 @@ func TestRunMergesAllMachines(t *testing.T) {
 	assert.Equal(t, report.Quantiles{Min: 100, P10: 100, P50: 200, P90: 400, P99: 400, Max: 400}, r.Lookups.Milliseconds)
 	assert.Equal(t, []int{1, 1, 1, 2}, []int{r.Groups.Count, r.Groups.Full, r.Groups.Reconfigurations, r.Groups.MaxColluders})
 	assert.Equal(t, []int{3, 2, 1, 0}, r.Machines.Busiest)
-	assert.Equal(t, report.Number(75), r.Machines.BusyPercent.Max)
+	assert.InDelta(t, 75, float64(r.Machines.BusyPercent.Max), 0)
 	row := r.Timeline[0]
 	assert.Equal(t, report.Rate{Datagrams: 1.5, Bytes: 150}, row.Causes["reads_and_votes"])
 	assert.Equal(t, []report.Number{0.5, 30, 500, 3},
