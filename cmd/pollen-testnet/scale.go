@@ -30,6 +30,9 @@ type scaleCommand struct {
 	CrashShare   float64       `group:"Whole load" help:"Share of the honest members that crash after the warm-up, and are not replaced."`
 	Congested    float64       `group:"Whole load" help:"Share of the honest members with the uplink of congested_uplinks.toml."`
 	LoginKeys    int           `group:"Whole load" placeholder:"N" help:"Keys of each login, instead of load.login_lookups."`
+	PeersPerCore int           `group:"Whole load" placeholder:"N" help:"Charge processor time, with N of the --peers on each core."`
+	CPUSlowdown  float64       `group:"Whole load" name:"cpu-slowdown" default:"4" help:"Multiply that time. The default is a small rented machine."`
+	Background   float64       `group:"Whole load" placeholder:"D" help:"Also charge each peer for D other datagrams a second."`
 }
 
 const defaultSampleCount = 160
@@ -48,6 +51,9 @@ func (c *scaleCommand) Run(ctx context.Context) error {
 			Warmup: c.GroupWarmup, Duration: c.GroupMeasure,
 			CachedShare: c.CachedShare, CrashShare: c.CrashShare, CongestedShare: c.Congested,
 			FirstLookups: c.ColdClients, Logins: c.Logins, LoginKeys: c.LoginKeys,
+			MachineOptions: scale.MachineOptions{
+				PeersPerCore: c.PeersPerCore, Peers: c.Peers, CPUSlowdown: c.CPUSlowdown, BackgroundRate: c.Background,
+			},
 		})
 		if err != nil {
 			return err

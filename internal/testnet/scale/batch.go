@@ -19,6 +19,8 @@ type batchResult struct {
 	messages               report.TrafficByName
 	// busiestUploads has one value for each group, and loginMappings one for each login behind NAT.
 	busiestUploads, loginMappings []float64
+	// cpuPercents has one value for each core.
+	cpuPercents []float64
 }
 
 func newBatchResult() *batchResult {
@@ -31,6 +33,7 @@ func (b *batchResult) merge(other *batchResult) {
 	b.login.mergeLatencies(other.login)
 	b.messages.Merge(other.messages)
 	b.busiestUploads = append(b.busiestUploads, other.busiestUploads...)
+	b.cpuPercents = append(b.cpuPercents, other.cpuPercents...)
 	b.loginMappings = append(b.loginMappings, other.loginMappings...)
 }
 
@@ -69,12 +72,14 @@ func runBatch(ctx context.Context, loaded *scenario.Scenario, options RateOption
 	}
 	s := newStudy(ctx, loaded, Options{Groups: options.Groups})
 	s.hasWholeLoad = true
+	s.createCores(options)
 	w := newWorkload(s, options)
 	for _, g := range w.samples {
 		g.sendHeartbeats()
 	}
 	s.runFor(heartbeatLead)
 	s.defaultAccount = new(report.Traffic)
+	s.startCharging(options.MachineOptions, options.computeLoadDuration())
 	s.runFor(options.Warmup)
 	for _, p := range w.crashingMembers {
 		p.host.Suspend()
@@ -91,7 +96,7 @@ func runBatch(ctx context.Context, loaded *scenario.Scenario, options RateOption
 	return w.result, cmp.Or(ctx.Err(), s.checkLookups())
 }
 
-// measureTraffic runs for Duration, and records what all peers and the busiest members sent.
+// measureTraffic runs for Duration. It records what all peers and the busiest members sent, and the CPU time.
 func (w *workload) measureTraffic() {
 	before, sentBytes := w.study.sumMessages(), map[*peer]uint64{}
 	for _, g := range w.samples {
@@ -99,7 +104,11 @@ func (w *workload) measureTraffic() {
 			sentBytes[p] = p.link.Stats().SentBytes
 		}
 	}
+	busyTimes := w.study.listBusyTimes()
 	w.study.runFor(w.Duration)
+	for index, busyTime := range w.study.listBusyTimes() {
+		w.result.cpuPercents = append(w.result.cpuPercents, 100*float64(busyTime-busyTimes[index])/float64(w.Duration))
+	}
 	for _, g := range w.samples {
 		var maxBytes uint64
 		for _, p := range g.members {

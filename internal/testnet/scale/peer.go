@@ -99,6 +99,9 @@ func (p *peer) drawDeparture(joinedAt time.Duration) {
 func (p *peer) start(options routing.Options) (rpc.Transport, *rpc.Mux) {
 	s, mux, uploadLimit := p.study, new(rpc.Mux), p.study.scenario.Pollen.UploadLimit
 	p.host = s.clock.AddHost("peer", p.link.Address())
+	if len(s.cores) > 0 {
+		p.host.SetCore(s.cores[p.profile.Site.Host%len(s.cores)])
+	}
 	if s.hasWholeLoad && p.profile.Role == link.Honest {
 		seconds := s.scenario.Network.ClockOffsetSeconds.Draw(p.host.Random())
 		p.host.SetClockOffset(time.Duration(seconds * float64(time.Second)))

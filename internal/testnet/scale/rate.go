@@ -46,6 +46,7 @@ type RateOptions struct {
 	Logins       int `json:"login_count"`
 	// LoginKeys is the size of each login. Zero draws it from the scenario.
 	LoginKeys int `json:"login_key_count,omitempty"`
+	MachineOptions
 }
 
 func (o RateOptions) validate() error {
@@ -68,7 +69,7 @@ func (o RateOptions) validate() error {
 		return fmt.Errorf("the warm-up is %v and the measurement %v, expected positive times of at most %v",
 			o.Warmup, o.Duration, maxLoadDuration)
 	}
-	return nil
+	return o.MachineOptions.validate(o.Groups)
 }
 
 // checkBatchSize limits the memory of the batch o.
@@ -120,6 +121,8 @@ type RateResult struct {
 	Login         report.Latency   `json:"login_lookups"`
 	// LoginMappings describes the peak size of the NAT table of each login behind NAT.
 	LoginMappings report.Quantiles `json:"login_nat_mappings"`
+	// CPUPercent describes the cores during Duration. It is nil if computation is free.
+	CPUPercent *report.Quantiles `json:"cpu_percent,omitempty"`
 	// Note says why the logins were not measured.
 	Note string `json:"note,omitempty"`
 }
@@ -168,6 +171,9 @@ func (r *RateResult) summarizeBatches(total *batchResult) {
 		r.Messages[name] = computeCost(traffic, count)
 	}
 	r.First, r.Login = total.first.summarize().Latency, total.login.summarize().Latency
+	if len(total.cpuPercents) > 0 {
+		r.CPUPercent = new(report.NewQuantiles(total.cpuPercents))
+	}
 	r.BusiestUpload = report.NewQuantiles(total.busiestUploads)
 	r.LoginMappings = report.NewQuantiles(total.loginMappings)
 }

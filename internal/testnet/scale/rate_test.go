@@ -101,6 +101,22 @@ func TestMeasureRateSendsTheLoadThroughTheUplinks(t *testing.T) {
 	assert.Greater(t, measureRate(t, s, options).Lookups.Milliseconds.P50, calm+1000)
 }
 
+func TestMeasureRateChargesCoresForLookupsAndBackground(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	options.Samples, options.MachineOptions = 1, MachineOptions{PeersPerCore: smallGroupSize, CPUSlowdown: 4}
+	calm := measureRate(t, s, options)
+	// A datagram costs a send and a receive, and at most one wake-up, a few timers and its bytes.
+	datagramRate := float64(calm.Lookups.Datagrams) * float64(calm.Lookups.Count) / options.Duration.Seconds()
+	microseconds := float64(calm.CPUPercent.P50) / 100 * 1e6 / datagramRate / options.CPUSlowdown
+	assert.InDelta(t, 110, microseconds, 20)
+
+	options.BackgroundRate = 200
+	saturated := measureRate(t, s, options)
+	assert.InDelta(t, 100, float64(saturated.CPUPercent.P50), 1)
+	assert.Greater(t, saturated.Lookups.Milliseconds.P50, calm.Lookups.Milliseconds.P50+100)
+}
+
 func TestMeasureRateCountsLookupsWithoutAQuorumAsFailures(t *testing.T) {
 	t.Parallel()
 	s, options := loadSmallCase(t)
@@ -141,14 +157,17 @@ func TestMeasureRateStopsWhenCancelled(t *testing.T) {
 func TestMeasureRateRejectsInvalidOptions(t *testing.T) {
 	s, valid := loadSmallCase(t)
 	for message, change := range map[string]func(*RateOptions){
-		"groups is 100":  func(o *RateOptions) { o.Groups = 100 },
-		"samples is 129": func(o *RateOptions) { o.Samples = 129 },
-		"rate is 0":      func(o *RateOptions) { o.Rate = 0 },
-		"rate is NaN":    func(o *RateOptions) { o.Rate = math.NaN() },
-		"0, 1.5 and 0":   func(o *RateOptions) { o.CrashShare = 1.5 },
-		"-1 logins":      func(o *RateOptions) { o.Logins = -1 },
-		"measurement 1h": func(o *RateOptions) { o.Duration = time.Hour },
-		"limit is 20000": func(o *RateOptions) { o.Rate = 1e6 },
+		"groups is 100":   func(o *RateOptions) { o.Groups = 100 },
+		"samples is 129":  func(o *RateOptions) { o.Samples = 129 },
+		"rate is 0":       func(o *RateOptions) { o.Rate = 0 },
+		"rate is NaN":     func(o *RateOptions) { o.Rate = math.NaN() },
+		"0, 1.5 and 0":    func(o *RateOptions) { o.CrashShare = 1.5 },
+		"-1 logins":       func(o *RateOptions) { o.Logins = -1 },
+		"-1 on each core": func(o *RateOptions) { o.PeersPerCore = -1 },
+		"slowdown is 0":   func(o *RateOptions) { o.PeersPerCore = 1 },
+		"rate is 5":       func(o *RateOptions) { o.BackgroundRate = 5 },
+		"measurement 1h":  func(o *RateOptions) { o.Duration = time.Hour },
+		"limit is 20000":  func(o *RateOptions) { o.Rate = 1e6 },
 	} {
 		options := valid
 		change(&options)

@@ -156,6 +156,8 @@ type study struct {
 
 	// hasWholeLoad means that the observed lookups are all that their groups get, as in MeasureRate.
 	hasWholeLoad bool
+	// cores is empty if computation is free.
+	cores []*virtual.Core
 	// pendingCount is the number of lookups without a result.
 	pendingCount int
 

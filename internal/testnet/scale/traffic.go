@@ -38,6 +38,7 @@ func (e chargingEnv) Send(to netip.AddrPort, datagram []byte) {
 	if !e.IsRunning() {
 		return
 	}
+	e.ChargeSend()
 	s := e.peer.study
 	account := cmp.Or(s.account, s.defaultAccount)
 	if account != nil {

@@ -16,15 +16,6 @@ type processors struct {
 	measuredBusyTime, measuredAt time.Duration
 }
 
-// computeCosts returns the costs on a core that is slowdown times as slow as the one on which a
-// datagram between calm processes took 125 µs in all. journal/cpu-model.md has the calibration.
-func computeCosts(slowdown float64) virtual.Costs {
-	scale := func(microseconds float64) time.Duration {
-		return time.Duration(microseconds * slowdown * float64(time.Microsecond))
-	}
-	return virtual.Costs{Wakeup: scale(35), Timer: scale(2), Send: scale(35), Receive: scale(35), ReceivedKilobyte: scale(50)}
-}
-
 func (b *Backend) createCores() {
 	if peersPerCore := b.options.PeersPerCore; peersPerCore > 0 {
 		for index := range (b.setup.Scenario.PeerCount()-1)/peersPerCore + 1 {
@@ -41,11 +32,10 @@ func (b *Backend) getCoreIndex(site link.Site) int {
 	return site.Host % len(b.cpu.cores)
 }
 
-// startCharging spreads the speeds of the cores over a factor of two, like those of rented machines.
+// startCharging sets the costs. Sends stay free, and the calibrated slowdowns make up for that.
 func (b *Backend) startCharging() {
 	for index, core := range b.cpu.cores {
-		relativeCost := (1 + (float64(index)+0.5)/float64(len(b.cpu.cores))) / 1.5
-		core.SetCosts(computeCosts(cmp.Or(b.options.CPUSlowdown, 1) * relativeCost))
+		core.SetCosts(virtual.ComputeCosts(cmp.Or(b.options.CPUSlowdown, 1), index, len(b.cpu.cores)))
 	}
 }
 

@@ -16,8 +16,20 @@ const (
 type Costs struct {
 	// Wakeup is charged for each turn of a host, and Timer for each of its timers.
 	Wakeup, Timer time.Duration
-	// Send and Receive are charged for each datagram, and ReceivedKilobyte in proportion to its size.
+	// Receive is charged for each datagram, and ReceivedKilobyte in proportion to its size.
+	// Send is charged only by Host.ChargeSend, which Host.Send does not call.
 	Send, Receive, ReceivedKilobyte time.Duration
+}
+
+// ComputeCosts returns the costs of core index of coreCount. Their speeds spread over a factor of two, like those of
+// rented machines. The median core is slowdown times as slow as the one on which a datagram between calm processes
+// took 125 µs in all; journal/cpu-model.md has the calibration.
+func ComputeCosts(slowdown float64, index, coreCount int) Costs {
+	slowdown *= (1 + (float64(index)+0.5)/float64(coreCount)) / 1.5
+	scale := func(microseconds float64) time.Duration {
+		return time.Duration(microseconds * slowdown * float64(time.Microsecond))
+	}
+	return Costs{Wakeup: scale(35), Timer: scale(2), Send: scale(35), Receive: scale(35), ReceivedKilobyte: scale(50)}
 }
 
 // Core is a processor that hosts take in turns, as under a fair scheduler. So a busy host gets no
@@ -57,6 +69,13 @@ func (c *Core) BusyTime() time.Duration { return c.busyTime }
 
 // SetCore makes the timers and datagrams of h wait for core, which must belong to the network of h.
 func (h *Host) SetCore(core *Core) { h.core = core }
+
+// ChargeSend charges the core of h, if any, for one sent datagram. That delays later work, but not the datagram.
+func (h *Host) ChargeSend() {
+	if h.core != nil {
+		h.core.busyTime += h.core.costs.Send
+	}
+}
 
 func (c *Core) queueTimer(timer *event) {
 	timer.host.backlog.timers = append(timer.host.backlog.timers, timer)
