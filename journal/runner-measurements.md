@@ -44,6 +44,7 @@ Their table of types reproduces the split of the run with 13,000 peers from its 
 
 The causes count what the transport sends, and the mean upload what the link carries, which includes the extra segments of TCP.
 In the run above, the causes added up to 98.8% and 99.3% of the datagrams of the two rows, and to over 99.9% of the bytes.
+In the worst minute of a simulated storm they reached 95%. We attribute the rest to TCP, but did not trace it.
 The votes on writes count as reads, and the pushes of anti-entropy as writes, because they have the same types.
 
 ## What the runner's peers still get
