@@ -57,6 +57,8 @@ one half suffices, no renewal by registrations.
   too little time for the members' grants under load.
 - The first test of merges saved a write, and seemed to show a hole. The lower half still held leases from the supervisor, which are valid for both halves, and rightly so.
 
+A later [comparison with fa62737](scenario-comparison.md) staged faults against the renewals, and lengthened their timeout.
+
 A side effect: members that still copy their range now grant leases, so the restarted survivors of a recovery write without the supervisor. That was a known outage.
 
 ## What remains
