@@ -36,7 +36,7 @@ Anti-entropy was a third of the cost of the writes, and not the main cause that 
 | Only the late value | 6–18 | 0–14 | 1.4–4.1 |
 | **Both** | 13–23 | 6–16 | 2.6–4.4 |
 
-So the worst window is still below that before promises. With 36 puts and 6 lookups a second on one saturated core (seeds 1 to 3):
+These rows precede the [correction below](#a-saturated-processor-hid-the-failed-reads). With 36 puts and 6 lookups a second on one saturated core (seeds 1 to 3):
 
 | | Lookups, % | Puts saved, % |
 |---|--:|--:|
@@ -46,9 +46,32 @@ So the worst window is still below that before promises. With 36 puts and 6 look
 | Only the late value | 4–6 | 1.5–2.1 |
 | **Both** | 12–20 | 2.7–3.1 |
 
-That meets the target of 1.5%, so the test is no expected failure any more. Half of that load still saves more puts: about 260 against 160.
+That meets the target of 1.5%, so the test is no expected failure any more.
 
 No rule of a quorum, of anti-entropy or of a handoff has changed, so the models are unchanged.
+
+## A saturated processor hid the failed reads
+
+A model reviewer found that `saturated_storm.toml` lost its majority on 4 of 12 seeds with promises, and on none before. The changes above left 2 of 12. Without any writes it was none, with three or four handoffs instead of one or two.
+Its writes are 4% of the calls, but 38% of them were saved, and only 3.5% of the lookups. In three traces the load signal stayed at 300 to 500 ms, and the first agreement round began about 60 s into the storm.
+
+The probe hardly ran: a client pauses its reads of a saturated range for up to 8 s, so it rarely had a failed round within 5 s. The probe now also runs while the members report saturation, and waits in the read window behind all reads.
+
+| Probe | Seeds that lose the majority | Storm: lookups; writes, % | 36 puts a second: lookups; puts, % |
+|---|---|--:|--:|
+| After a failed read, in the write window | 2 of 12 | 2–5; 22–45 | 12–20; 2.7–3.1 |
+| The same, in the read window | 6 of 12 | 2–5; 20–47 | 1–3; 2.1–2.4 |
+| The first row, and members refuse new prepares above a wait of 75 ms | 6 of 12 | 3–8; 13–27 | |
+| Also under saturation, in the write window | 2 of 8 | 3–10; 8–17 | 31–33; 2.0–2.4 |
+| The same, in the read window | 3 of 24 | 9–14; 4–18 | 11–15; 5.3–6.5 |
+| **The same, behind the waiting reads** | 1 of 24 | 9–15; 4–16 | 12–14; 5.5–6.0 |
+
+The samples do not separate the last two rows. The last also does better on saturated uplinks: seeds 1 to 8 serve 19 to 33% of all lookups and 10 to 28% in the worst 20 s, and save 2.4 to 6.6% of the writes.
+A group with one reachable member serves 86% of its lookups instead of 54 to 58%.
+
+**Cost.** A client whose own reads keep the window of a failing range full saves no write there until they end.
+
+**Open.** One seed in 24 is about the rate [before promises](probe-timeout-at-a-load-peak.md). Giving membership work priority over lookups was not built.
 
 ## What failed
 

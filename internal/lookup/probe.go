@@ -12,20 +12,20 @@ import (
 	"pollen.example/pollen/internal/routing"
 )
 
-// quorumProbe is a read that needs any votes of a quorum, and no value. It precedes the prepares to a range in which reads
-// fail. The members then admit no larger share of the writes than of the reads, and a write that they refuse stores nothing.
+// quorumProbe is a read that needs any votes of a quorum, and no value. It precedes the prepares to a range in which
+// reads fail or are paused. The members then admit no larger share of the writes than of the reads, and a write that
+// they refuse stores nothing.
 type quorumProbe struct {
 	call   *collection.Call
 	onDone func(error)
 }
 
-// probeQuorum passes nil to onDone once a quorum has answered a read of key. Its first round waits in the write window,
-// which pauses while the members are saturated.
+// probeQuorum passes nil to onDone once a quorum has answered a read of key.
 func (c *Client) probeQuorum(key keyspace.Key, deadline time.Duration, onDone func(error)) *collection.Call {
 	p := &quorumProbe{onDone: onDone}
 	p.call = c.collector.NewCall(p, key, deadline, nil)
 	p.call.FailAtDeadline(onDone)
-	p.call.StartNamed()
+	p.call.StartBehindReads()
 	return p.call
 }
 

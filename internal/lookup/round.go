@@ -79,7 +79,7 @@ type roundResult struct {
 func (r *round) start(deadline time.Duration) {
 	// A fence follows a read anyway.
 	first := r.write.Records[0]
-	if first.Role != record.RolePromise || !r.client.collector.HasFailedReads(first.NameKey()) {
+	if first.Role != record.RolePromise || !r.client.collector.IsOverloaded(first.NameKey()) {
 		r.startCall(deadline)
 		return
 	}

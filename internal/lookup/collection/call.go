@@ -147,6 +147,12 @@ func (c *Call) StartNamedRead() {
 	c.collector.windows.AcquireFirst(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
 }
 
+// StartBehindReads is StartWithoutPermit once the read windows have capacity that no waiting read needs.
+func (c *Call) StartBehindReads() {
+	// A claim whose deadline has passed is late, and yields to all others.
+	c.collector.windows.Acquire(&c.permits, c.Key, 0, c.StartWithoutPermit)
+}
+
 // StartNamed is StartWithoutPermit once the write window of the range has capacity.
 func (c *Call) StartNamed() {
 	c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)

@@ -75,10 +75,11 @@ func (c *Collector) openRange(route *routing.Route) *rangeLimits {
 	return limits
 }
 
-// HasFailedReads reports whether a round of a read has recently ended without a quorum in the range of key.
-func (c *Collector) HasFailedReads(key keyspace.Key) bool {
+// IsOverloaded reports whether a round of a read has recently ended without a quorum in the range of key, or
+// its members are saturated. The read window then pauses, so failed rounds are far apart.
+func (c *Collector) IsOverloaded(key keyspace.Key) bool {
 	route := c.router.FindRoute(key)
-	return route != nil && c.hasFailedRecently(route)
+	return route != nil && (c.hasFailedRecently(route) || c.windows.IsSaturated(route))
 }
 
 func (c *Collector) hasFailedRecently(route *routing.Route) bool {

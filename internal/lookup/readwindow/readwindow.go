@@ -62,6 +62,11 @@ func (s *Set) openRange(route *routing.Route) *rangeWindows {
 // CountRunning returns the number of reads that hold a permit for the range of route.
 func (s *Set) CountRunning(route *routing.Route) int { return s.openRange(route).reads.used }
 
+// IsSaturated reports whether the members of route have recently reported saturated processors.
+func (s *Set) IsSaturated(route *routing.Route) bool {
+	return s.openRange(route).saturation.isSaturated()
+}
+
 // GetCapacity returns how many reads of the range of key may run at once. That is MaxRangeReads if
 // none has succeeded within maxSilence.
 func (s *Set) GetCapacity(key keyspace.Key, maxSilence time.Duration) int {

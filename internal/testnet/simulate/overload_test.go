@@ -147,9 +147,9 @@ func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	// A rare seed meets the target in all windows.
+	// About three seeds in eight meet the target in all windows.
 	var result *report.Report
-	for seed := uint64(1); seed <= 3 && (result == nil || result.Passed); seed++ {
+	for seed := uint64(1); seed <= 6 && (result == nil || result.Passed); seed++ {
 		result = simulateOverload(t, "saturated_uplinks", 0, func(s *scenario.Scenario) { s.Seed = seed })
 	}
 	expectMissedLimit(t, result, "min_lookup_success_share", 0.05)
