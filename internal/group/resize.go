@@ -179,7 +179,7 @@ func (m *membership) deriveResize(transition message.Transition) *ring.Config {
 	switch transition {
 	case message.TransitionSplit:
 		next.Origin, next.Prefix = ring.OriginSplit, next.Prefix.Extend(0, 1)
-		next.SplitEpochs = append(slices.Clip(next.SplitEpochs), next.Epoch)
+		next.SplitEpochs = append(slices.Clip(next.SplitEpochs), next.GetSplitEpoch())
 	case message.TransitionAbsorb:
 		next.MergePrepared = !next.Prefix.IsUpperHalf()
 		next.SetReservedGeneration(max(next.ReservedGeneration(), m.getSiblingGeneration()))

@@ -105,9 +105,12 @@ func (a *Arbiter) AcceptRequest(request *message.OrderRequest) {
 	if !MayOrder(request, o.Network) || a.HasPendingRequest() && compareRequests(request, a.request) <= 0 {
 		return
 	}
-	// A replayed request for a configuration that has since been replaced needs no order.
-	known := o.Router.Find(request.Stalled.Config().Prefix.FirstKey())
-	if known != nil && known.Config().Compare(request.Newest()) > 0 || request.Verify(o.Network) != nil {
+	// A replayed request for a configuration that has since been replaced needs no order. After a merge and a new split
+	// it could get a rival one, and the route may be missing.
+	stalled := request.Stalled.Config()
+	known := o.Router.Find(stalled.Prefix.FirstKey())
+	isReplaced := o.Config.WasSplitAfter(stalled.Ref) || known != nil && known.Config().Compare(request.Newest()) > 0
+	if isReplaced || request.Verify(o.Network) != nil {
 		return
 	}
 	a.request, a.receivedAt = request, o.Env.Now()

@@ -115,7 +115,7 @@ type Config struct {
 	RotationCursor uint8
 	// MergePrepared commits a lower half to absorb its sibling before it splits or yields.
 	MergePrepared bool
-	// SplitEpochs are the epochs of the splits that lead to Prefix, without those before
+	// SplitEpochs hold GetSplitEpoch of the splits that lead to Prefix, without those before
 	// genesis. Two halves merge only if they come from the same split.
 	SplitEpochs []uint64
 	// Order is nil until the group has acted as an arbiter.
