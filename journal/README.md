@@ -66,7 +66,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Health said `ok` while no client could reach a group](health-without-client-entry.md)
 - [A hung disk was reported as healthy (U45)](hung-disk-health.md)
 - [A failed put inherited the lead of a fast device's failed record](inherited-lead.md)
-- [A recovered arbiter forgot its order (U6)](inherited-order.md), [and still could](forgotten-orders.md)
+- [A recovered arbiter forgot its order (U6)](inherited-order.md), [and still could](forgotten-orders.md), [as could a new split](replayed-request.md)
 - [A supervisor that reached few peers shrank a healthy group](isolated-supervisor-lists.md)
 - [JavaScript reported a blob as saved after its lifetime](javascript-blob-lifetime.md)
 - [The JavaScript client believes another program (U23)](javascript-foreign-port.md)
