@@ -42,3 +42,4 @@ There, a peer also pulls the lock of an inactive recovery in which it has no slo
 | One or two groups of 10 lose 3 or 4 of their 10 peers, with `min_group_size` 5, 8 or 10 | None falls below it. Only 6 of 10 slots is unavailable, and all are healthy within 72 s of new peers |
 | Groups of 4, 7 and 24 lose 1 to 10 members, and the first 1 to 8 candidates of the reserve | Healthy after 20 to 69 s, by a recovery only without a quorum |
 | 2,000 random lists, also short and overflowing ones | No duplicate or skipped member, and no vacancy beside a free candidate of the reserve |
+| 110 real processes in four groups of 64, on tmpfs, with both fixes and 10 writes a second. Two adjacent groups lose 23 and 22 members at once | Both are recovered within 33 s. The history of about 1,400 saved writes has no lost write or stale read (one run) |
