@@ -24,8 +24,7 @@ The members of the stalled group sign each further plan, and take an [early orde
 If they returned and survivors left, neither version of the plan had a majority, although both configurations did. Five of six such cases were still stalled after 23 minutes in which the copies did not end. Without an early order,
 all six had a new successor within 101 s. So this was a regression of early orders. Our first attempt showed nothing, because one finished copy activated the group of seven.
 
-**This is still open.** The commit "Let evicted members learn the early order of their successor" has a fix and its test. It changes simulated traces, and is reverted until the simulator's tests have passed with it.
-There, a peer also pulls the lock of an inactive recovery in which it has no slot. It verifies that lock like a member, and the rules for promises are unchanged.
+A peer now also pulls the lock of an inactive recovery in which it has no slot. It verifies that lock like a member, and the rules for promises are unchanged.
 
 **Test.** `TestEvictedMembersSignAPlanWithTheEarlyOrderOfTheirSuccessor`. **Cost.** One lock for each such peer and round.
 

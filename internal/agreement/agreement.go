@@ -173,9 +173,14 @@ func (m *Machine) enterRound(round uint64) {
 }
 
 func (m *Machine) acceptLock(lock *message.Lock) {
-	if lock != nil && lock.Prevotes.Verify(m.config, ring.ClaimPrevote, lock.Config.Hash(), m.config.Quorum()) == nil {
+	if IsValidLock(m.config, lock) {
 		m.raiseLock(lock)
 	}
+}
+
+// IsValidLock reports whether a quorum of config has prevoted for the value of lock, which may be nil.
+func IsValidLock(config *ring.Config, lock *message.Lock) bool {
+	return lock != nil && lock.Prevotes.Verify(config, ring.ClaimPrevote, lock.Config.Hash(), config.Quorum()) == nil
 }
 
 func (m *Machine) raiseLock(lock *message.Lock) {

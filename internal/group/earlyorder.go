@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 
+	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -82,10 +83,27 @@ func (m *membership) refusesForOrder(successor *view) bool {
 
 // findLatestOrder returns the order that a recovery inherits from v.
 func (v *view) findLatestOrder() *ring.Order {
-	if v.member == nil {
+	switch {
+	case v.member != nil:
+		return cmp.Or(v.member.findLockedOrder(), v.config.Order)
+	case v.observed.Lock != nil:
+		return v.observed.Lock.Config.Order
+	default:
 		return v.config.Order
 	}
-	return cmp.Or(v.member.findLockedOrder(), v.config.Order)
+}
+
+// needsLockOfOthers reports whether v is a recovery without the local peer that can give an early order. A member of the
+// stalled group that v has evicted signs the next plan too, and must derive the same one as the members of v.
+func (v *view) needsLockOfOthers() bool {
+	return v.member == nil && v.config.Origin == ring.OriginRecovery && !v.isActive()
+}
+
+// observeLock keeps lock, which may be nil, if the peer needs it and it is the highest valid one.
+func (v *view) observeLock(lock *message.Lock) {
+	if v.needsLockOfOthers() && agreement.IsValidLock(v.config, lock) && lock.Prevotes.Round > v.observed.GetLockRound() {
+		v.observed.Lock = lock
+	}
 }
 
 // reviewEarlyOrder does the periodic work of an arbiter that is not active. A countersignature keeps the proofs of the

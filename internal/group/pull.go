@@ -75,6 +75,8 @@ func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind)
 	// The plans for a recovered group depend on its lock.
 	if m := v.member; m != nil && (m.isAgreeing() || m.config.Origin == ring.OriginRecovery && len(m.successors) == 0) {
 		request.NeedsLock, request.LockRound, request.NeedsProposal = true, m.agreement.GetState().GetLockRound(), m.agreement.GetProposal() == nil
+	} else if v.needsLockOfOthers() {
+		request.NeedsLock, request.LockRound = true, v.observed.GetLockRound()
 	}
 	for _, kind := range kinds {
 		request.Inventories = append(request.Inventories, v.pool.BuildInventory(kind, request.Salt))

@@ -45,6 +45,7 @@ func (g *Manager) applyUpdate(from ring.Contact, update *message.Update) {
 	if update.Countersignature != nil && v.proof != nil && v.needsCountersignature(g.network) {
 		g.acceptCountersigned(&ring.Proof{Base: v.config, Signature: *update.Countersignature})
 	}
+	v.observeLock(update.Lock)
 	if m := v.member; m != nil {
 		m.advanceAgreement(agreement.Input{Lock: update.Lock, Proposal: update.Proposal})
 	}

@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/agreement"
 	"pollen.example/pollen/internal/gossip"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -25,6 +26,8 @@ type view struct {
 	predecessors []*view
 	pool         gossip.Pool
 	activation   []*ring.Certificate
+	// observed holds only the highest known lock, and only while needsLockOfOthers.
+	observed agreement.State
 	// member is nil unless the local peer holds a slot.
 	member *membership
 }

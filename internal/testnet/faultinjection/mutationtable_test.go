@@ -134,7 +134,7 @@ var scriptedMutations = []struct {
 }{
 	{mutation{
 		"unverified_lock", agreementPath,
-		[]string{" && lock.Prevotes.Verify(m.config, ring.ClaimPrevote, lock.Config.Hash(), m.config.Quorum()) == nil", ""}, unexpectedPrecommit,
+		[]string{" && lock.Prevotes.Verify(config, ring.ClaimPrevote, lock.Config.Hash(), config.Quorum()) == nil", ""}, unexpectedPrecommit,
 	}, "TestLockWithAnInvalidCertificateIsIgnored"},
 	{mutation{
 		"lock_from_a_lower_round", agreementPath,
