@@ -10,3 +10,8 @@ The seeds reproduce only at that commit.
 | 3003318 | A reset never finishes | One of four members is left. The command rightly demands `--accept-rollback`, which the campaign's operator apparently never passes |
 | 3004220 | A reset never finishes | Not read |
 | 3006750 | `00*` stays unavailable | Not read |
+
+## The production promise check fails too
+
+Its first run with all 11 faults, at e5c99d96, healed after nine. In the tenth, which follows the restore of the whole network, the last range lost 26 members in a supervisor outage and stayed at 38 votes
+until the check gave up. The checker reported 12 violations of P6, and no other kind. That fault passed at 3828e455 without the restore before it. It is not traced.
