@@ -5,6 +5,7 @@ package agent
 import (
 	"crypto/sha256"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
@@ -21,6 +22,7 @@ const maxRoutes = 1024
 type Agent struct {
 	node      *node.Node
 	setup     *driver.Setup
+	env       env.Env
 	freezes   *FreezeMeter
 	ownerKeys map[int]*identity.Key
 }
@@ -30,7 +32,7 @@ func New(n *node.Node, setup *driver.Setup, freezes *FreezeMeter) *Agent {
 	if n.Groups != nil {
 		freezes.listStatuses = n.Groups.Statuses
 	}
-	return &Agent{node: n, freezes: freezes, setup: setup, ownerKeys: map[int]*identity.Key{}}
+	return &Agent{node: n, env: freezes.env, freezes: freezes, setup: setup, ownerKeys: map[int]*identity.Key{}}
 }
 
 // Handle starts request and passes its replies to emit. An attempt is emitted before its records
@@ -42,8 +44,9 @@ func (a *Agent) Handle(request driver.Request, emit func(driver.Reply)) {
 	}
 	switch request.Action {
 	case driver.ActionGet:
-		a.node.Client.Get(request.Key, lookup.GetOptions{Timeout: request.Timeout}, func(result lookup.GetResult) {
-			reply(DescribeLookup(result))
+		recorder, start := LookupRecorder{IsTraced: request.IsTraced}, a.env.Now()
+		a.node.Client.Get(request.Key, recorder.BuildOptions(request.Timeout), func(result lookup.GetResult) {
+			reply(recorder.BuildReply(result, a.env.Now()-start))
 		})
 	case driver.ActionWatch:
 		a.node.Client.Watch(request.Key, func(result lookup.GetResult) { reply(DescribeLookup(result)) })

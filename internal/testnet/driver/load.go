@@ -73,7 +73,8 @@ func (d *driver) getKeyTags(k *key) report.Tag {
 
 func (d *driver) sendLookup(o *operation) {
 	o.tags |= d.getClientTags(o.client) | d.getKeyTags(o.keys[0]) | report.TagAbsent.If(!o.keys[0].isSaved)
-	d.sendRequest(o, Request{Action: ActionGet, Key: o.keys[0].position, Timeout: d.scenario.Load.LookupTimeout})
+	isTraced := d.operationCount%traceInterval == 0
+	d.sendRequest(o, Request{Action: ActionGet, Key: o.keys[0].position, Timeout: d.scenario.Load.LookupTimeout, IsTraced: isTraced})
 }
 
 // issueLookup starts a scored lookup, and up to retryCount more while it is unavailable.

@@ -17,6 +17,8 @@ const (
 	// clientTimeoutShare is the part of a timeout that the client gets. The rest is for the
 	// request and the reply to pass between the driver and the process.
 	clientTimeoutShare = 0.9
+	// One lookup in traceInterval is traced. It costs its client more, and is not shared with its other lookups of the key.
+	traceInterval = 16
 )
 
 // operation is one outstanding Request.
@@ -179,6 +181,9 @@ func (d *driver) isSuccess(o *operation, reply *Reply) bool {
 func (d *driver) scoreOperation(o *operation, reply *Reply) {
 	sample := report.Operation{Start: o.start - d.origin, Latency: d.backend.Now() - o.start, IsWrite: o.isWrite, Tags: o.tags}
 	sample.Succeeded = d.isSuccess(o, reply)
+	if reply != nil {
+		sample.Stages = reply.Stages
+	}
 	d.measured.Operations = append(d.measured.Operations, sample)
 	if !sample.Succeeded {
 		d.measured.CountError(o.isWrite, reply.describeFailure())

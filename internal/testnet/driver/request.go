@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
+	"pollen.example/pollen/internal/testnet/report"
 )
 
 // Action selects what a Request does.
@@ -44,6 +45,8 @@ type Request struct {
 	Drafts  []Draft
 	// MeasureResources asks the backend for Status.MemoryBytes, Status.CPUTime and Status.State.
 	MeasureResources bool
+	// IsTraced asks for Reply.Stages.
+	IsTraced bool
 }
 
 // Draft describes a record that a process generates and signs.
@@ -95,6 +98,7 @@ type Reply struct {
 	Error    string
 	Status   *Status
 	Routes   []byte
+	Stages   *report.Stages
 }
 
 // Version identifies a signed record.

@@ -23,7 +23,6 @@ import (
 	"pollen.example/pollen/internal/fileio"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/adversary"
@@ -273,12 +272,14 @@ func (c *child) lookUpKey(request driver.Request, sentAt time.Duration) {
 	timeout := c.computeTimeout(request, sentAt)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+contextDelay)
 	defer cancel()
-	result, err := c.daemon.Get(ctx, request.Key, lookup.GetOptions{Timeout: timeout})
+	recorder, start := agent.LookupRecorder{IsTraced: request.IsTraced}, time.Now()
+	result, err := c.daemon.Get(ctx, request.Key, recorder.BuildOptions(timeout))
 	if errors.Is(err, daemon.ErrClosed) {
 		return
 	}
 	result.Err = cmp.Or(err, result.Err)
-	reply := agent.DescribeLookup(result)
+	recorder.IsTraced = recorder.IsTraced && err == nil // After an error, the event loop may still record events.
+	reply := recorder.BuildReply(result, time.Since(start))
 	reply.ID = request.ID
 	c.report(report{Reply: &reply})
 	if err != nil {

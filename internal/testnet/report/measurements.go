@@ -107,6 +107,8 @@ type Operation struct {
 	Start, Latency                time.Duration
 	Tags                          Tag
 	IsWrite, Succeeded, IsAborted bool
+	// Stages is nil unless the operation is a traced lookup.
+	Stages *Stages
 }
 
 // Traffic counts datagrams and their bytes at the IP layer.

@@ -57,6 +57,9 @@ type Report struct {
 	Errors       map[string]int `json:"errors,omitempty"`
 	AuditedKeys  int            `json:"audited_keys"`
 
+	// LookupStages describes the traced sample of Lookups.
+	LookupStages *LookupStages `json:"lookup_stages,omitempty"`
+
 	Upload          UploadRates       `json:"upload"`
 	Causes          map[string]Rate   `json:"upload_by_cause"`
 	Messages        TrafficByName     `json:"messages"`
@@ -133,8 +136,8 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
 		StoredWrites: NewLatency(run.Writes), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors,
-		AuditedKeys: d.AuditedKeys,
-		Upload:      run.summarizeUploads(), Causes: run.summarizeCauses(), Messages: d.Messages,
+		AuditedKeys: d.AuditedKeys, LookupStages: run.Stages.summarize(),
+		Upload: run.summarizeUploads(), Causes: run.summarizeCauses(), Messages: d.Messages,
 		PeakNATMappings: d.PeakNATMappings,
 		Groups:          summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),

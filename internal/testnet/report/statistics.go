@@ -145,6 +145,7 @@ func (s selection) split(step time.Duration) (parts []selection) {
 type Interval struct {
 	// The latencies are in milliseconds.
 	Lookups, Writes, Joins, Freezes Histogram
+	Stages                          stageSums
 	// Sent and PeerSeconds are sums over the honest peers.
 	Sent        Traffic
 	PeerSeconds float64
@@ -162,6 +163,7 @@ func (i *Interval) merge(other Interval) {
 	AddCounts(i.Utilizations, other.Utilizations)
 	AddCounts(i.AddedDelays, other.AddedDelays)
 	AddCounts(i.Freezes, other.Freezes)
+	i.Stages.merge(other.Stages)
 	i.Sent.Add(other.Sent)
 	i.Causes.Merge(other.Causes)
 	i.PeerSeconds += other.PeerSeconds
@@ -169,7 +171,7 @@ func (i *Interval) merge(other Interval) {
 
 func (m *Measurements) measureInterval(s selection) Interval {
 	interval := Interval{
-		Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, Freezes: Histogram{},
+		Lookups: Histogram{}, Writes: Histogram{}, Joins: Histogram{}, Freezes: Histogram{}, Stages: stageSums{},
 		UploadRates: Histogram{}, Utilizations: Histogram{}, AddedDelays: Histogram{}, Causes: m.sumCauses(s),
 	}
 	keyFilter := keyFilters[s.Keys]
@@ -180,6 +182,7 @@ func (m *Measurements) measureInterval(s selection) Interval {
 			o.addTo(interval.Writes)
 		default:
 			o.addTo(interval.Lookups)
+			interval.Stages.add(&o)
 		}
 	}
 	for _, join := range m.Joins {

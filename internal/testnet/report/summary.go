@@ -23,6 +23,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 		}
 	}
 	printLatency("Lookups", r.Lookups)
+	if stages := r.LookupStages; stages != nil {
+		printLine("Typical lookup", "%v", stages.Typical)
+		printLine("Slowest 1%", "%v", stages.Slowest)
+	}
 	printLatency("Popular keys", r.PopularLookups)
 	printLatency("Unpopular keys", r.UnpopularLookups)
 	printLatency("Absent lookups", r.AbsentLookups)

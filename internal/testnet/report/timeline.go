@@ -21,21 +21,22 @@ type Row struct {
 	MaxWithoutQuorum int    `json:"max_groups_without_quorum"`
 	MaxColluderShare Number `json:"max_colluder_share"`
 
-	Lookups         int       `json:"lookups"`
-	OfferedRate     Number    `json:"offered_lookups_s"`
-	Goodput         Number    `json:"successful_lookups_s"`
-	LookupSuccess   Number    `json:"lookup_success_share"`
-	LookupP50       Number    `json:"lookup_p50_ms"`
-	LookupP99       Number    `json:"lookup_p99_ms"`
-	PopularP99      Number    `json:"popular_lookup_p99_ms"`
-	UnpopularP99    Number    `json:"unpopular_lookup_p99_ms"`
-	WriteSuccess    Number    `json:"write_success_share"`
-	WriteP99        Number    `json:"write_p99_ms"`
-	UploadMeanBytes Number    `json:"upload_mean_bytes_s"`
-	UploadP99Bytes  Number    `json:"upload_p99_bytes_s"`
-	UploadDatagrams Number    `json:"upload_mean_datagrams_s"`
-	Machines        *Machines `json:"machines,omitempty"`
-	Supervisor      *Load     `json:"supervisor,omitempty"`
+	Lookups         int           `json:"lookups"`
+	OfferedRate     Number        `json:"offered_lookups_s"`
+	Goodput         Number        `json:"successful_lookups_s"`
+	LookupSuccess   Number        `json:"lookup_success_share"`
+	LookupP50       Number        `json:"lookup_p50_ms"`
+	LookupP99       Number        `json:"lookup_p99_ms"`
+	PopularP99      Number        `json:"popular_lookup_p99_ms"`
+	UnpopularP99    Number        `json:"unpopular_lookup_p99_ms"`
+	WriteSuccess    Number        `json:"write_success_share"`
+	WriteP99        Number        `json:"write_p99_ms"`
+	UploadMeanBytes Number        `json:"upload_mean_bytes_s"`
+	UploadP99Bytes  Number        `json:"upload_p99_bytes_s"`
+	UploadDatagrams Number        `json:"upload_mean_datagrams_s"`
+	Machines        *Machines     `json:"machines,omitempty"`
+	Supervisor      *Load         `json:"supervisor,omitempty"`
+	LookupStages    *LookupStages `json:"lookup_stages,omitempty"`
 	// Causes splits the mean upload.
 	Causes map[string]Rate `json:"upload_by_cause"`
 }
@@ -55,7 +56,7 @@ func (d *Digest) buildTimeline(s *scenario.Scenario, series []Health) (rows []Ro
 			UnpopularP99: d.summarizeKeys(selected, scenario.KeysUnpopular).Milliseconds.P99,
 			WriteSuccess: writes.SuccessShare, WriteP99: writes.Milliseconds.P99,
 			UploadMeanBytes: uploads.MeanBytes, UploadP99Bytes: uploads.P99Bytes, UploadDatagrams: uploads.MeanDatagrams,
-			Causes:   interval.summarizeCauses(),
+			Causes: interval.summarizeCauses(), LookupStages: interval.Stages.summarize(),
 			Machines: d.summarizeMachines(selected), Supervisor: summarizeLoad(d.Supervisor, selected),
 		}
 		row.OfferedRate, row.Goodput = d.computeLookupRates(selected)
