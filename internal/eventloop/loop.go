@@ -18,6 +18,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"pollen.example/pollen/internal/env"
 )
 
 const (
@@ -119,6 +121,8 @@ type Loop struct {
 	// wakeTimer is nil until Run starts. wakeAt is its deadline, or zero if it is not set.
 	wakeTimer WakeTimer
 	wakeAt    time.Duration
+
+	utilization env.UtilizationMeter
 }
 
 // New returns a Loop that owns socket. Timers and posted callbacks wait until Run starts.
@@ -261,6 +265,17 @@ func (l *Loop) WallTime() time.Time { return l.options.Clock.WallTime().Round(0)
 
 // GetReceiveDelay implements env.Env.
 func (l *Loop) GetReceiveDelay() time.Duration { return l.receiveDelay }
+
+// GetProcessorUtilization implements env.Env.
+func (l *Loop) GetProcessorUtilization() float64 {
+	return l.utilization.Measure(l.Now(), func() time.Duration {
+		idleTime, isKnown := ReadIdleTime()
+		if !isKnown {
+			return l.Now()
+		}
+		return idleTime
+	})
+}
 
 // Random implements env.Env.
 func (l *Loop) Random() *rand.Rand { return l.random }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
+	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/testnet/driver"
 )
 
@@ -49,7 +50,8 @@ func (m *cpuMeter) recordExit(state *os.ProcessState) {
 func (m *cpuMeter) read() cpuReading {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	reading := cpuReading{at: readHostClock(), used: m.exitedTime, idle: readIdleTime()}
+	idleTime, _ := eventloop.ReadIdleTime()
+	reading := cpuReading{at: readHostClock(), used: m.exitedTime, idle: idleTime * time.Duration(runtime.NumCPU())}
 	for processID, earlier := range m.runningTimes {
 		// The clock reads zero from the end of a child until recordExit.
 		m.runningTimes[processID] = max(earlier, readCPUTime(processID))

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/eventloop"
+
 	"pollen.example/pollen/internal/testnet/driver"
 )
 
@@ -47,5 +49,6 @@ func TestMachineShareFollowsGetrusage(t *testing.T) {
 	expectedShare := (after - before).Seconds() / time.Since(startedAt).Seconds() / float64(runtime.NumCPU())
 	assert.InEpsilon(t, expectedShare, usage.CPUShare, 0.5)
 	assert.LessOrEqual(t, usage.BusyShare, 1.0)
-	assert.Positive(t, readIdleTime())
+	idleTime, _ := eventloop.ReadIdleTime()
+	assert.Positive(t, idleTime)
 }

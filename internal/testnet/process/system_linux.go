@@ -6,12 +6,10 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/cpu"
 	"golang.org/x/sys/unix"
 )
 
@@ -113,19 +111,4 @@ func readCPUTime(processID int) time.Duration {
 	var used unix.Timespec
 	_ = unix.ClockGettime(int32(^processID<<3|schedulerClock), &used) // The ID is that of clock_getcpuclockid(3).
 	return time.Duration(used.Nano())
-}
-
-// readIdleTime sums over the cores on which this process may run.
-// A tickless kernel measures that time, and does not sample it.
-func readIdleTime() time.Duration {
-	var allowed unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &allowed) // It fails only with over 1,024 cores.
-	cores, _ := cpu.Times(true)
-	var seconds float64
-	for _, core := range cores {
-		if index, err := strconv.Atoi(strings.TrimPrefix(core.CPU, "cpu")); err == nil && allowed.IsSet(index) {
-			seconds += core.Idle + core.Iowait
-		}
-	}
-	return time.Duration(seconds * float64(time.Second))
 }

@@ -26,5 +26,3 @@ func readHostClock() time.Duration { return 0 }
 func mapExecutableInHugePages() {}
 
 func readCPUTime(int) time.Duration { return 0 }
-
-func readIdleTime() time.Duration { return 0 }

@@ -3,6 +3,8 @@ package virtual
 import (
 	"net/netip"
 	"time"
+
+	"pollen.example/pollen/internal/env"
 )
 
 const (
@@ -43,6 +45,7 @@ type Core struct {
 	busyTime, turnStart time.Duration
 	// elapsedBusyTime is the part of busyTime by which virtual time has advanced.
 	elapsedBusyTime time.Duration
+	utilization     env.UtilizationMeter
 }
 
 // backlog is the work of one host that waits for its core.
@@ -66,6 +69,15 @@ func (c *Core) SetCosts(costs Costs) { c.costs = costs }
 
 // BusyTime returns the sum of all charges.
 func (c *Core) BusyTime() time.Duration { return c.busyTime }
+
+// GetProcessorUtilization implements env.Env. It is zero without a core.
+func (h *Host) GetProcessorUtilization() float64 {
+	if h.core == nil {
+		return 0
+	}
+	now := h.network.now + initialUptime
+	return h.core.utilization.Measure(now, func() time.Duration { return now - h.core.busyTime })
+}
 
 // SetCore makes the timers and datagrams of h wait for core, which must belong to the network of h.
 func (h *Host) SetCore(core *Core) { h.core = core }
