@@ -1,26 +1,29 @@
 // Package voteauth lets a client verify that votes from an untrusted forwarder are authentic, and were cast during its read.
 //
-// A round holds the reads of several clients, each with a random Challenge. A member hashes each challenge with the digest
-// of its votes for that read, and signs the Merkle root of these leaves. The forwarder verifies the signatures, and sends
-// each client their half-aggregate with the paths from its leaf. A root cannot exist before its leaves, so every vote in
-// a valid Proof was cast after the challenge had left the client. See journal/vote-format.md.
+// The Challenge of a read is a new public key. A member agrees on a secret with it, and returns a short MAC, the tag, of the
+// digest of its votes. Only that member and the client can compute the tag, and the member needs the challenge, so every
+// valid tag was made after the challenge had left the client. A forwarder cannot verify tags, until the client discloses
+// the Secret of a read that has ended. See journal/vote-format.md.
 package voteauth
 
 import (
-	"encoding/binary"
-	"math/rand/v2"
+	"crypto/hmac"
+	"crypto/sha256"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/wire"
 )
 
 const (
-	// ChallengeSize makes it useless to collect votes for guessed challenges in advance.
-	ChallengeSize = 12
+	// ChallengeSize is the encoded size of a Challenge.
+	ChallengeSize = len(identity.ID{})
 	// MaxItems is the largest number of reads in a round.
-	MaxItems = 1 << maxPathLength
+	MaxItems = 64
+	// tagSize lets a guessed tag pass with probability 2^-32.
+	tagSize   = 4
+	tagDomain = "pollen vote tag v1\x00"
 )
 
 // Challenge identifies one read.
@@ -36,60 +39,47 @@ type Item struct {
 	Digest [32]byte
 }
 
-// Authenticator covers all items of one member in a round.
-type Authenticator struct {
-	Signature identity.Signature
-}
+type tag [tagSize]byte
 
 // Code implements wire.Value.
-func (a *Authenticator) Code(c *wire.Codec) { a.Signature.Code(c) }
+func (t *tag) Code(c *wire.Codec) { c.Fixed(t[:]) }
 
-// GetAuthenticatorSize returns the encoded size of an Authenticator for a number of items.
-func GetAuthenticatorSize(int) int { return len(identity.Signature{}) }
+func computeTag(voteKey [32]byte, member identity.ID, digest [32]byte) tag {
+	mac := hmac.New(sha256.New, voteKey[:])
+	input := slices.Concat([]byte(tagDomain), member[:], digest[:])
+	mac.Write(input)
+	return tag(mac.Sum(input[:0]))
+}
+
+// Authenticator covers all items of one member in a round.
+type Authenticator struct{ tags []tag }
+
+// Code implements wire.Value.
+func (a *Authenticator) Code(c *wire.Codec) { wire.Slice(c, &a.tags, MaxItems) }
+
+// GetAuthenticatorSize returns the encoded size of an Authenticator for itemCount items.
+func GetAuthenticatorSize(itemCount int) int { return 1 + itemCount*tagSize }
 
 // Signer is the side of a member.
 type Signer struct {
-	key       *identity.Key
-	networkID [32]byte
+	self    identity.ID
+	deriver *packet.KeyDeriver
 }
 
 // NewSigner returns the Signer of the member that holds key.
-func NewSigner(key *identity.Key, networkID [32]byte) *Signer { return &Signer{key, networkID} }
+func NewSigner(key *identity.Key, networkID [32]byte) *Signer {
+	return &Signer{key.ID(), packet.NewKeyDeriver(key, networkID)}
+}
 
-// Authenticate returns the authenticator of 1 to MaxItems items.
+// Authenticate returns the authenticator of 1 to MaxItems items. Each takes a key agreement.
 func (s *Signer) Authenticate(items []Item) Authenticator {
-	return Authenticator{signMessage(s.key, buildMessage(s.networkID, buildTree(items).getRoot()))}
-}
-
-// Reader is the side of a client, for one read.
-type Reader struct {
-	// Challenge vouches only for calls that began before it left the process.
-	Challenge Challenge
-	networkID [32]byte
-}
-
-// NewReader returns a Reader with a new challenge from random.
-func NewReader(networkID [32]byte, random *rand.Rand) *Reader {
-	r := &Reader{networkID: networkID}
-	for word := range slices.Chunk(r.Challenge[:], 4) {
-		binary.LittleEndian.PutUint32(word, random.Uint32())
-	}
-	return r
-}
-
-// Verify returns the voters of proof that have authenticated, for the challenge of r, the digest that getVoter returns with
-// their ID. Proof.Voters comes from the forwarder, so getVoter must accept any slot below ring.MaxGroupSize.
-func (r *Reader) Verify(proof *Proof, getVoter func(slot int) (identity.ID, [32]byte)) ring.Slots {
-	statements := make([]identity.Statement, 0, proof.Voters.Count())
-	for _, b := range proof.branches {
-		for slot := range b.voters.All() {
-			id, digest := getVoter(slot)
-			root := computeRoot(Item{r.Challenge, digest}, b.path)
-			statements = append(statements, identity.Statement{Signer: id, Message: buildMessage(r.networkID, root)})
+	tags := make([]tag, len(items))
+	for index, item := range items {
+		// No client has a challenge that is not a valid key, so its tag stays zero.
+		keys, err := s.deriver.DeriveKeys(identity.ID(item.Challenge))
+		if err == nil {
+			tags[index] = computeTag(keys.Vote, s.self, item.Digest)
 		}
 	}
-	if !verifyAggregate(&proof.aggregate, statements) {
-		return 0
-	}
-	return proof.getSigners()
+	return Authenticator{tags}
 }

@@ -91,42 +91,44 @@ func TestProofFailsForAnotherChallengeOrVote(t *testing.T) {
 	require.Zero(t, f.verifyProof(f.readers[1], &proof, 2), "another vote")
 }
 
-func TestCheckExcludesInvalidAuthenticators(t *testing.T) {
+func TestAuditFindsTheInvalidTags(t *testing.T) {
 	f := newFixture(7, 2)
 	f.addReply(1, voteauth.NewSigner(f.keys[0], networkID))
 	f.addReply(4, voteauth.NewSigner(f.keys[4], [32]byte{8}))
+	f.round.Add(5, f.keys[5].ID(), f.listItems(5), voteauth.Authenticator{})
 	f.addHonestReplies()
-	require.Zero(t, f.round.Prove(0, f.slots).Voters, "before the check")
-	invalid := ring.Slots(0).With(1).With(4)
-	require.Equal(t, invalid, f.round.Check())
+	require.Equal(t, ring.Slots(0).With(5), f.round.Check())
 	require.Zero(t, f.round.Check())
-	proof := f.round.Prove(0, f.slots)
-	require.Equal(t, f.slots&^invalid, f.verifyProof(f.readers[0], &proof, 0))
+	proof, expected := f.round.Prove(0, f.slots), f.slots.Without(1).Without(4).Without(5)
+	require.Equal(t, expected, f.verifyProof(f.readers[0], &proof, 0))
+
+	auditor := voteauth.OpenReader(networkID, f.readers[0].Disclose())
+	require.Equal(t, f.readers[0].Challenge, auditor.Challenge)
+	require.Equal(t, expected, f.verifyProof(auditor, &proof, 0))
+	require.Zero(t, f.verifyProof(f.readers[0], &proof, 0), "the auditor can forge tags")
 }
 
-func TestAlteredProofGainsNoVoter(t *testing.T) {
-	f := newFixture(4, 3)
+func TestReaderLimitsTheGuessesForEachMember(t *testing.T) {
+	f := newFixture(2, 2)
 	f.addHonestReplies()
-	f.round.Check()
-	chosen := f.slots.Without(0)
-	proof := f.round.Prove(1, chosen)
-	for bit := range 8 * len(wire.Encode(&proof)) {
-		encoded := wire.Encode(&proof)
-		encoded[bit/8] ^= 1 << (bit % 8)
-		var altered voteauth.Proof
-		if wire.Decode(encoded, &altered) == nil {
-			require.Zero(t, f.verifyProof(f.readers[1], &altered, 1)&^chosen, "bit %d", bit)
-		}
+	proof, guess := f.round.Prove(0, f.slots), f.round.Prove(1, f.slots.Without(1))
+	for range voteauth.MaxInvalidTags {
+		require.Equal(t, f.slots, f.verifyProof(f.readers[0], &proof, 0))
+		require.Zero(t, f.verifyProof(f.readers[0], &guess, 0))
 	}
+	require.Equal(t, f.slots.Without(0), f.verifyProof(f.readers[0], &proof, 0))
 }
 
 // BenchmarkRead measures the members, the forwarder and the clients together.
 func BenchmarkRead(b *testing.B) {
 	for _, readCount := range []int{1, 4, 16} {
 		b.Run(fmt.Sprint("reads=", readCount), func(b *testing.B) {
-			f := newFixture(43, readCount)
+			f, random := newFixture(43, readCount), rand.New(rand.NewPCG(5, 6))
 			for b.Loop() {
 				f.round = voteauth.NewRound(networkID)
+				for readIndex := range f.readers {
+					f.readers[readIndex] = voteauth.NewReader(networkID, random)
+				}
 				f.addHonestReplies()
 				f.round.Check()
 				for readIndex, reader := range f.readers {
