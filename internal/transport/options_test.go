@@ -33,3 +33,15 @@ func TestOneWayCallGetsNoReply(t *testing.T) {
 	require.True(t, server.requests[0].IsOneWay)
 	require.Empty(t, client.calls)
 }
+
+func TestCommitTimeIsNoRoundTripTime(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(0)
+	n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{})
+	server.SetHandler(func(request *rpc.Request) { server.host.After(time.Second, func() { request.Reply(&message.Ack{}) }) })
+	result := n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true, AwaitsCommit: true})
+
+	require.NoError(t, result.err)
+	require.Equal(t, testRTT, client.GetLink(server.Self()).RTT)
+	require.Zero(t, client.GetLoadDelay())
+}
