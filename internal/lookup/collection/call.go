@@ -42,6 +42,8 @@ type policy struct {
 	maxBackoffStep int
 	// latency is the time that a member needs besides the round trip.
 	latency time.Duration
+	// querySize is about the size of each query of a broadcast, in bytes.
+	querySize int
 }
 
 // maxLostVotes is the number of votes that a round may lack without counting as congestion.
@@ -156,11 +158,6 @@ func (c *Call) StartBehindReads() {
 // StartNamed is StartWithoutPermit once the write window of the range has capacity.
 func (c *Call) StartNamed() {
 	c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
-}
-
-// UseBroadcast makes c ask all members, each of which needs latency besides the round trip.
-func (c *Call) UseBroadcast(latency time.Duration) {
-	c.policy = policy{isBroadcast: true, maxBackoffStep: writeBackoffStep, latency: latency}
 }
 
 // start finds the route and sends the first queries, after the current callback. onSource may be nil.

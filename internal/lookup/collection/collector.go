@@ -41,6 +41,7 @@ type Collector struct {
 	readCount int
 	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.
 	collectionTime time.Duration
+	writeTimes     writeTimes
 }
 
 // New returns a Collector whose reads wait for windows.
