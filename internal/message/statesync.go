@@ -63,6 +63,9 @@ type SummaryRequest struct {
 	Subtrees []keyspace.Prefix
 	// SymbolEnd, if positive, asks for a part of the sketch of Prefix instead of Subtrees.
 	SymbolStart, SymbolEnd uint16
+	// After, if set, asks only for the entries that follow it. It continues a SubtreeSummary that has
+	// MaxSummaryEntries, of a prefix that cannot be split: the keys of a collection have only 32 free bits there.
+	After *keyspace.Key
 }
 
 // Code implements wire.Value.
@@ -79,6 +82,7 @@ func (m *SummaryRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SymbolStart)
 	wire.Uint(c, &m.SymbolEnd)
 	c.Require(m.SymbolStart <= m.SymbolEnd && m.SymbolEnd <= MaxSymbolCount, "invalid range of symbols")
+	wire.Optional(c, &m.After)
 }
 
 // Summary answers SummaryRequest.

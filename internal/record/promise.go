@@ -34,22 +34,16 @@ func (role Role) DeriveKey(nameKey keyspace.Key) keyspace.Key {
 	return nameKey
 }
 
-// MaskRole returns the same result for the three keys of a name.
-func MaskRole(key keyspace.Key) keyspace.Key {
-	key[SharedKeyBits/8] &^= 3
-	return key
-}
-
 // BuildPromise returns the promise or the fence of r, as role selects. It needs no secret key. The result is valid
 // exactly if r is, and its Signature depends on salt.
 func (r *Record) BuildPromise(networkID [32]byte, role Role, salt uint64) (*Record, error) {
-	if r.Role != RoleRecord || role == RoleRecord || r.IsFinal() {
+	if r.Role != RoleRecord || role == RoleRecord || r.IsFinal() || r.IsInInbox() {
 		return nil, fmt.Errorf("%w: kind %d with role %d has no promise with role %d", ErrInvalid, r.Kind, r.Role, role)
 	}
 	if err := r.validateFields(); err != nil {
 		return nil, err
 	}
-	proof, err := r.Owner.ProveSignature(r.buildSignedMessage(networkID), r.Signature, byte(role), salt)
+	proof, err := r.GetSigner().ProveSignature(r.buildSignedMessage(networkID), r.Signature, byte(role), salt)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -62,9 +56,12 @@ func (r *Record) BuildPromise(networkID [32]byte, role Role, salt uint64) (*Reco
 // addSignature adds the signature of a record, or the proof of a promise, to batch.
 func (r *Record) addSignature(batch *identity.Batch, networkID [32]byte) {
 	message := r.buildSignedMessage(networkID)
+	if r.Kind == KindEntry {
+		r.addEnvelopeSignatures(batch, networkID)
+	}
 	if r.Role == RoleRecord {
-		batch.Add(r.Owner, message, r.Signature)
+		batch.Add(r.GetSigner(), message, r.Signature)
 	} else {
-		batch.AddProof(r.Owner, message, byte(r.Role), identity.Proof{Point: r.SignaturePoint, Signature: r.Signature})
+		batch.AddProof(r.GetSigner(), message, byte(r.Role), identity.Proof{Point: r.SignaturePoint, Signature: r.Signature})
 	}
 }

@@ -34,7 +34,7 @@ const (
 	formatVersion   = 1
 	signatureDomain = "pollen record v1\x00"
 	// blobMarker never occurs in UTF-8, so no name maps to the key of a blob. The bytes 0xf8 to
-	// 0xfe, which have the same property, are reserved for the keys of future kinds.
+	// 0xfe have the same property.
 	blobMarker   = 0xff
 	ballotPrefix = ".pollen/ballot/"
 )
@@ -57,6 +57,12 @@ const (
 	// KindRevocation is the final version of a name, and must never be forgotten. It has no value and
 	// no expiry, so an owner and a thief of the key sign the same one.
 	KindRevocation
+	// KindInbox is the control record of an inbox. It and the next two kinds have the inbox's Owner and Name.
+	KindInbox
+	// KindEntry holds an Envelope.
+	KindEntry
+	// KindAcknowledgement replaces the entry whose ItemID it holds.
+	KindAcknowledgement
 )
 
 // Record is one signed version of a key, or the promise of one. It is immutable once signed or decoded.
@@ -134,10 +140,22 @@ func ValidateName(name string) error {
 	return nil
 }
 
-// Prepare sets Owner and ValueHash of a draft, and checks its fields.
-func (r *Record) Prepare(owner identity.ID) error {
-	r.Owner, r.ValueHash = owner, sha256.Sum256(r.Value)
+// Prepare sets ValueHash of a draft, and checks its fields. It sets Owner to signer, unless another key signs such records.
+func (r *Record) Prepare(signer identity.ID) error {
+	if !r.IsInInbox() {
+		r.Owner = signer
+	}
+	r.ValueHash = sha256.Sum256(r.Value)
 	return r.validateFields()
+}
+
+// GetSigner returns the key that signs the header of r.
+func (r *Record) GetSigner() identity.ID {
+	_, state := SplitInboxSequence(r.Sequence)
+	if r.Kind == KindEntry && state == StateAppended {
+		return r.DecodeEnvelope().Sender
+	}
+	return r.Owner
 }
 
 // Sign returns draft with Owner, ValueHash and Signature set.
@@ -157,7 +175,9 @@ func (r *Record) Verify(networkID [32]byte) error {
 	if err := r.validateFields(); err != nil {
 		return err
 	}
-	if !r.Owner.Verify(r.buildSignedMessage(networkID), r.Signature) {
+	var batch identity.Batch
+	r.addSignature(&batch, networkID)
+	if !batch.Verify() {
 		return fmt.Errorf("%w: signature does not match owner %s in this network", ErrInvalid, r.Owner)
 	}
 	return nil
@@ -182,7 +202,7 @@ func (r *Record) validateFields() error {
 	switch {
 	case len(r.Value) > MaxValueSize:
 		return fmt.Errorf("%w: value is %d bytes, limit is %d", ErrValueTooLarge, len(r.Value), MaxValueSize)
-	case r.Kind > KindRevocation:
+	case r.Kind > KindAcknowledgement:
 		return fmt.Errorf("%w: unknown kind %d", ErrInvalid, r.Kind)
 	case r.Sequence == 0:
 		return fmt.Errorf("%w: sequence is 0, minimum is 1", ErrInvalid)
@@ -199,6 +219,8 @@ func (r *Record) validateFields() error {
 		return fmt.Errorf("%w: value does not match its hash", ErrInvalid)
 	case r.IsDeletion() && (len(r.Value) > 0 || r.ExpiresAt != 0):
 		return fmt.Errorf("%w: a revocation or a tombstone has no value and no expiry", ErrInvalid)
+	case r.IsInInbox():
+		return r.validateInboxFields()
 	case r.IsObsoleteBallot():
 		return fmt.Errorf("%w: expiry 1 is reserved for names that start with %q", ErrInvalid, ballotPrefix)
 	case r.Kind != KindBlob:
@@ -227,6 +249,9 @@ func (r *Record) Key() keyspace.Key { return r.Role.DeriveKey(r.NameKey()) }
 func (r *Record) NameKey() keyspace.Key {
 	if r.Kind == KindBlob {
 		return DeriveBlobKey(r.Owner, r.ValueHash, r.ExpiresAt)
+	}
+	if r.IsInInbox() {
+		return r.deriveInboxItemKey()
 	}
 	return DeriveKey(r.Owner, r.Name)
 }

@@ -65,7 +65,7 @@ func TestSignNamesTheViolatedLimit(t *testing.T) {
 		"a revocation or a tombstone has":    {Kind: record.KindRevocation, Name: "a", Sequence: record.RevocationSequence, ExpiresAt: 1},
 		"a revocation, and no other kind":    {Kind: record.KindRevocation, Name: "a", Sequence: 1},
 		"has sequence 18446744073709551615":  {Name: "a", Sequence: record.RevocationSequence},
-		"unknown kind 4":                     {Kind: 4, Name: "a", Sequence: 1},
+		"unknown kind 7":                     {Kind: 7, Name: "a", Sequence: 1},
 		"a blob has no name":                 {Kind: record.KindBlob, Name: "a", Sequence: 1},
 	} {
 		_, err := record.Sign(draft, networkID, owner)

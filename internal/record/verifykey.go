@@ -14,8 +14,12 @@ func (r *Record) VerifyForKey(networkID [32]byte, key keyspace.Key) error {
 	return r.Verify(networkID)
 }
 
-// VerifyAuthorship is Verify, but also refuses an owner that needs no secret key. Stores may hold such records.
+// VerifyAuthorship is Verify, but also refuses an owner that needs no secret key, and the kinds that no
+// application signs by itself. Stores may hold such records.
 func (r *Record) VerifyAuthorship(networkID [32]byte) error {
+	if r.IsInInbox() {
+		return fmt.Errorf("%w: kind %d belongs to an inbox", ErrInvalid, r.Kind)
+	}
 	if r.Owner.HasSmallOrder() {
 		return fmt.Errorf("%w: owner %s has small order, so anyone can sign for it", ErrInvalid, r.Owner)
 	}

@@ -158,7 +158,7 @@ func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees [
 		recordCount, _ := index.Usage(prefix)
 		bitCount := min(uint8(bits.Len64(recordCount/childSize)), message.MaxChildBits, keyspace.MaxPrefixLength-prefix.Length)
 		if recordCount <= leafSize || bitCount == 0 {
-			summary.Entries = ListChanges(store.Index{}, index, prefix)
+			summary.Entries = listPage(index, prefix, m.After)
 		} else {
 			for child := range uint64(1) << bitCount {
 				summary.Children = append(summary.Children, computeFingerprint(m.Salt, index.Digest(prefix.Extend(child, bitCount))))
@@ -170,6 +170,23 @@ func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees [
 		}
 	}
 	return subtrees
+}
+
+// listPage returns the first message.MaxSummaryEntries of prefix that follow after, which may be nil.
+func listPage(index store.Index, prefix keyspace.Prefix, after *keyspace.Key) (entries []Entry) {
+	for entry := range index.Entries(prefix) {
+		if len(entries) == message.MaxSummaryEntries {
+			break
+		}
+		if isAfter(entry.Key, after) {
+			entries = append(entries, Entry{Key: entry.Key, Version: entry.Version})
+		}
+	}
+	return entries
+}
+
+func isAfter(key keyspace.Key, after *keyspace.Key) bool {
+	return after == nil || slices.Compare(key[:], after[:]) > 0
 }
 
 // handleBatchRequest needs no source state: records are public and certify themselves. A record answers for a

@@ -31,11 +31,15 @@ func (n *node) hasLowerRole(promise *Entry) bool {
 	return false
 }
 
-// FindCovering returns the entry of key, or a higher local record whose promise has that key.
+// FindCovering returns the entry of key, or a higher one that covers it: a local record whose promise has that key, or
+// the control record of its collection.
 func (s Index) FindCovering(key keyspace.Key) Entry {
 	entry, _ := s.Lookup(key)
 	if other := s.root.find(record.RolePromise.DeriveKey(key)); other != nil && other.isRecord && other.Version.Compare(entry.Version) > 0 {
-		return *other
+		entry = *other
+	}
+	if control := s.root.findControl(key); control != nil && control.Version.Compare(entry.Version) > 0 {
+		return *control
 	}
 	return entry
 }
@@ -49,23 +53,42 @@ func (s Index) Covers(local Entry) bool {
 	if local.Role == record.RolePromise && entry.Version.Compare(local.Version) < 0 {
 		entry, _ = s.Lookup(record.RolePromise.DeriveKey(local.Key))
 	}
-	return entry.Version.Compare(local.Version) >= 0
+	control := s.root.findControl(local.Key)
+	return entry.Version.Compare(local.Version) >= 0 || control != nil && control.Version.Compare(local.Version) > 0
 }
 
 // Merge returns s as a store would be after it had received entries, which are newer.
 func (s Index) Merge(entries ...Entry) Index {
 	s = s.With(entries...)
 	for _, entry := range entries {
-		if key, isCovered := s.root.findCoveredPromise(entry); isCovered {
+		for _, key := range s.root.listCovered(entry) {
 			s = s.Without(key)
 		}
 	}
 	return s
 }
 
-// findCoveredPromise returns the key of the local promise below n that entry covers, if there is one.
-func (n *node) findCoveredPromise(entry Entry) (key keyspace.Key, isCovered bool) {
-	key = record.RolePromise.DeriveKey(entry.Key)
-	promise := n.find(key)
-	return key, promise != nil && promise.Role == record.RolePromise && promise.Version.Compare(entry.Version) <= 0
+// listCovered returns the keys below n that entry covers: a local promise, or the items of a control record.
+func (n *node) listCovered(entry Entry) (keys []keyspace.Key) {
+	promise := n.find(record.RolePromise.DeriveKey(entry.Key))
+	if promise != nil && promise.Role == record.RolePromise && promise.Version.Compare(entry.Version) <= 0 {
+		keys = append(keys, promise.Key)
+	}
+	if record.IsControlKey(entry.Key) {
+		n.selectRange(entry.Key.Prefix(record.SharedKeyBits)).walk(func(item *Entry) bool {
+			if record.IsCoveredBy(item.Key, entry.Key) && item.Version.Compare(entry.Version) < 0 {
+				keys = append(keys, item.Key)
+			}
+			return true
+		})
+	}
+	return keys
+}
+
+// findControl returns the control record below n that can cover key, or nil. See spec/inbox.pml.
+func (n *node) findControl(key keyspace.Key) *Entry {
+	if record.GetItemID(key) == (record.ItemID{}) {
+		return nil
+	}
+	return n.find(record.MaskItem(key))
 }

@@ -102,14 +102,14 @@ func describeRecord(r *record.Record) Entry {
 	}
 	return Entry{
 		Key: r.Key(), Version: r.Version(), ExpiresAt: r.ExpiresAt, Pruned: r.Pruned,
-		isHeader: r.Pruned || r.IsDeletion(), isRecord: true,
+		isHeader: r.Pruned || r.IsDeletion() || r.Kind == record.KindAcknowledgement, isRecord: true,
 	}
 }
 
 func (s *Store) indexRecord(entry Entry, at location) {
 	entry.offset, entry.Size = at.offset, at.payloadSize
-	// A replay drops the same promise, so the log needs no frame for that.
-	if key, isCovered := s.index.findCoveredPromise(entry); isCovered {
+	// A replay drops the same keys, so the log needs no frame for that.
+	for _, key := range s.index.listCovered(entry) {
 		s.index.remove(&key, 0)
 	}
 	s.index.insert(&entry, 0)
