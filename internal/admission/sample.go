@@ -39,7 +39,7 @@ func (r *Registry) Sample(random *rand.Rand, now time.Duration) *Entry {
 	return nil
 }
 
-// IsDirect reports whether the peer says that it is reachable at its verified address.
+// IsDirect reports whether the peer publishes its verified address.
 func (e *Entry) IsDirect() bool { return IsSameAddress(e.Contact.Address.Addr(), e.Source.Addr()) }
 
 // Draw samples a Registry without replacement.

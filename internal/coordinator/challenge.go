@@ -20,10 +20,14 @@ type challengeToken struct {
 // its registered address. An answer through a relay alone would let a peer keep the weight of
 // an address that it has left.
 func (s *sampler) probeEntry(entry *admission.Entry, onDone func(error)) {
-	if entry.IsDirect() {
+	if entry.IsDirect() && entry.Contact.IsReachable() {
 		s.pingEntry(entry, onDone)
-		return
+	} else {
+		s.challengeEntry(entry, onDone)
 	}
+}
+
+func (s *sampler) challengeEntry(entry *admission.Entry, onDone func(error)) {
 	id, token := entry.Contact.ID, challengeToken{entry, s.env.Random().Uint64() | 1}
 	s.tokens[id] = token
 	rpc.Call(s.transport, *entry.Contact, &message.Challenge{}, rpc.CallOptions{Timeout: challengeTimeout}, func(reply *message.ChallengeReply, err error) {
@@ -47,7 +51,12 @@ func (s *sampler) handleTokenRequest(request *rpc.Request, _ *message.ChallengeT
 
 func (s *sampler) pingEntry(entry *admission.Entry, onDone func(error)) {
 	contact := *entry.Contact
-	rpc.Call(s.transport, contact, &message.Ping{}, rpc.CallOptions{Timeout: challengeTimeout}, func(_ *message.Pong, err error) {
+	rpc.Call(s.transport, contact, &message.Ping{}, rpc.CallOptions{Timeout: challengeTimeout}, func(pong *message.Pong, err error) {
+		if err == nil && !pong.Observed.IsValid() {
+			// A relay has delivered the ping.
+			s.challengeEntry(entry, onDone)
+			return
+		}
 		// The transport follows a peer that has moved, so the reply may come from elsewhere.
 		if current := s.transport.GetLink(contact.ID).Address; err == nil && current.IsValid() && !admission.IsSameAddress(current.Addr(), contact.Address.Addr()) {
 			err = errOtherAddress

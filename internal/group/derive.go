@@ -60,8 +60,7 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
 	a := &assignment{next: draftSuccessor(current), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
 	for _, move := range proposal.Moves {
-		member := &a.next.Members[move.Slot]
-		member.Address, member.IsTranslated = move.Address, move.IsTranslated
+		a.next.Members[move.Slot] = ring.NewMember(current.Members[move.Slot].ID, move.Endpoint)
 	}
 	if list == nil {
 		a.unfilled = proposal.Vacant

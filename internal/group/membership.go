@@ -41,7 +41,7 @@ type membership struct {
 	// openSignature is nil until the loader has permitted the loading group to open.
 	openSignature *identity.Signature
 	// relays replace those of the configuration while it lacks monitors.
-	relays         []ring.Contact
+	relays         []ring.Member
 	relaysPingedAt time.Duration
 
 	cancelTick env.Cancel

@@ -154,9 +154,8 @@ func (m *membership) buildMemberProposal() *message.Proposal {
 	list := m.findList()
 	proposal := &message.Proposal{ListNumber: getListNumber(list), Vacant: m.listVacantSlots(), Skipped: m.listFailedCandidates(list)}
 	for statement := range m.pool.All(ring.ClaimReport) {
-		report, member := statement.Report, m.config.Members[statement.Slot]
-		if report.Address != member.Address || report.IsTranslated != member.IsTranslated {
-			proposal.Moves = append(proposal.Moves, message.Move{Slot: statement.Slot, Address: report.Address, IsTranslated: report.IsTranslated})
+		if endpoint := statement.Report.Endpoint; endpoint != m.config.Members[statement.Slot].Endpoint() {
+			proposal.Moves = append(proposal.Moves, ring.Move{Slot: statement.Slot, Endpoint: endpoint})
 		}
 	}
 	return proposal
@@ -230,7 +229,7 @@ func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
 	switch proposal.Transition {
 	case message.TransitionMembers:
 		list := m.findList()
-		isOutside := func(move message.Move) bool { return int(move.Slot) >= m.config.Size() }
+		isOutside := func(move ring.Move) bool { return int(move.Slot) >= m.config.Size() }
 		if proposal.ListNumber != getListNumber(list) || proposal.Vacant&^m.config.AllSlots() != 0 || slices.ContainsFunc(proposal.Moves, isOutside) {
 			return nil
 		}

@@ -60,7 +60,7 @@ func (m *membership) shouldYieldToReachableCandidate() bool {
 	if config.Reachable() != 0 || list == nil || len(m.relays) == 0 || config.FaultLimit() == 0 || config.IsListExhausted() {
 		return false
 	}
-	hasAddress := func(r *ring.Report) bool { return r.Address.IsValid() }
+	hasAddress := func(r *ring.Report) bool { return r.Endpoint.IsReachable() }
 	isAvailable := func(candidate ring.Contact) bool { return candidate.IsReachable() && config.FindSlot(candidate.ID) < 0 }
 	rank := (m.slot + config.Size() - int(config.RotationCursor)%config.Size()) % config.Size()
 	return rank < max(1, min(getMinReachableCount(config), (config.FaultLimit()+1)/3)) &&

@@ -15,14 +15,14 @@ const candidateRelayCount = 12
 // reviewRelays keeps the members behind NAT connected while the monitors, their only relays in the configuration, are
 // few or mostly gone. Every member then pings the first reachable candidates of the list, so that those can relay to it.
 func (m *membership) reviewRelays() {
-	monitors, list := m.config.Monitors(), m.findList()
+	monitors, list := m.config.Monitors()&m.config.Reachable(), m.findList()
 	running := monitors &^ m.detector.ListSuspects(m.config)
 	m.relays = nil
 	if m.config.Reachable() == m.config.AllSlots() || running.Count() >= getMinReachableCount(m.config) && 2*running.Count() > monitors.Count() {
 		return
 	}
 	for slot := range running.All() {
-		m.relays = append(m.relays, m.config.Contact(slot))
+		m.relays = append(m.relays, m.config.Members[slot])
 	}
 	isPingDue := m.tryStartInterval(&m.relaysPingedAt, m.timing.heartbeat*3/4)
 	for _, candidate := range listReachableCandidates(m.config, list, candidateRelayCount) {
@@ -30,7 +30,7 @@ func (m *membership) reviewRelays() {
 			m.transport.Call(candidate, &message.Ping{}, rpc.CallOptions{Timeout: m.timing.probe}, func(message.Message, error) { m.scheduleTick(m.timing.debounce) })
 		}
 		if env.IsRecent(m.transport.GetLink(candidate.ID).LastReceived, m.env.Now(), 2*m.timing.heartbeat) {
-			m.relays = append(m.relays, candidate)
+			m.relays = append(m.relays, candidate.ToMember())
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (t relayingTransport) replaceRelays(to ring.Contact) ring.Contact {
 			continue
 		}
 		if slot := m.config.FindSlot(to.ID); slot >= 0 && !m.isReplaced() {
-			return ring.Contact{ID: to.ID, Relays: ring.SelectRelays(m.relays, slot)}
+			return ring.Contact{ID: to.ID, Relays: ring.AppendMemberRelays(nil, m.relays, m.config, slot)}
 		}
 	}
 	return to

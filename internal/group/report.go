@@ -78,7 +78,7 @@ func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []ui
 // configuration already implies.
 func (m *membership) publishReport() {
 	self := m.config.Members[m.slot]
-	previous := &ring.Statement{Report: &ring.Report{ListNumber: m.config.ListNumber, Address: self.Address, IsTranslated: self.IsTranslated}}
+	previous := &ring.Statement{Report: &ring.Report{ListNumber: m.config.ListNumber, Endpoint: self.Endpoint()}}
 	if held := m.pool.Get(ring.ClaimReport, m.slot); held != nil {
 		previous = held
 	}
@@ -89,8 +89,7 @@ func (m *membership) publishReport() {
 		Suspects:         m.listReportedSuspects(),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
 		FailedCandidates: m.listSkippedCandidates(),
-		Address:          self.Address,
-		IsTranslated:     self.IsTranslated,
+		Endpoint:         self.Endpoint(),
 		Stall:            m.stall,
 	}
 	if m.awaitsReturn() {
@@ -155,7 +154,7 @@ func (m *membership) hasManySuspects() bool {
 // isReportOpen reports whether the member's own report has yet to take effect. A resignation or a new
 // address needs no other signer, so only the next epoch shows that it has arrived.
 func (m *membership) isReportOpen(own *ring.Report) bool {
-	isAboutItself := own.Suspects.Has(m.slot) || own.Address != m.config.Members[m.slot].Address
+	isAboutItself := own.Suspects.Has(m.slot) || own.Endpoint.Address != m.config.Members[m.slot].Address
 	return isAboutItself || own.Suspects&^m.listVacantSlots() != 0 || !isSubset(own.FailedCandidates, m.listFailedCandidates(m.findList()))
 }
 

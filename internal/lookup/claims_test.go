@@ -71,7 +71,7 @@ func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 		static.ServeReferral(colluder, func(target keyspace.Prefix) *message.Referral {
 			referral := &message.Referral{Prefix: target}
 			for index := 0; isLying && index < message.MaxReferralMonitors; index++ {
-				referral.Monitors = append(referral.Monitors, ring.Member{ID: static.MakeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
+				referral.Monitors = append(referral.Monitors, ring.Contact{ID: static.MakeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
 			}
 			return referral
 		})

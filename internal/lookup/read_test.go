@@ -114,11 +114,11 @@ func TestForwarderCannotReplayOrAlterVotes(t *testing.T) {
 	for name, attack := range attacks {
 		t.Run(name, func(t *testing.T) {
 			c := static.New(t)
-			members := c.AddMembers(16)
-			static.PutBehindNAT(members[2:]...)
+			members := c.AddMembers(32)
+			static.PutBehindNAT(members[8:]...)
 			proof, saved := c.StartGroup("*", 1, members), c.SignValue("presence", 1)
-			c.StoreRecord(saved, members[2:])
-			for _, monitor := range members[:2] {
+			c.StoreRecord(saved, members[8:])
+			for _, monitor := range members[:8] {
 				monitor.Intercept = func(request *rpc.Request) bool {
 					if read, isRead := request.Message.(*message.Read); isRead {
 						attack(request, read)
@@ -127,7 +127,9 @@ func TestForwarderCannotReplayOrAlterVotes(t *testing.T) {
 				}
 			}
 			require.ErrorIs(t, c.Get(c.AddReader(proof), saved.Key()).Err, lookup.ErrUnavailable)
-			members[1].Intercept = nil
+			for _, monitor := range members[1:8] {
+				monitor.Intercept = nil
+			}
 			c.RequireRecord(c.AddReader(proof), saved)
 		})
 	}

@@ -2,8 +2,6 @@ package message
 
 import (
 	"errors"
-	"net/netip"
-
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
@@ -109,16 +107,9 @@ type Proposal struct {
 	Vacant ring.Slots
 	// Skipped are the indexes of candidates that a majority reports as failed.
 	Skipped []uint16
-	Moves   []Move
+	Moves   []ring.Move
 	// OpenSignature is the result of ring.SignOpen in a TransitionOpen.
 	OpenSignature *identity.Signature
-}
-
-// Move is a new address that a member reported for itself.
-type Move struct {
-	Slot         uint8
-	Address      netip.AddrPort
-	IsTranslated bool
 }
 
 // Code implements wire.Value.
@@ -127,10 +118,7 @@ func (m *Proposal) Code(c *wire.Codec) {
 	wire.Uint(c, &m.ListNumber)
 	wire.Uint(c, &m.Vacant)
 	wire.SliceFunc(c, &m.Skipped, ring.MaxCandidates, wire.Uint[uint16])
-	wire.SliceFunc(c, &m.Moves, ring.MaxGroupSize, func(c *wire.Codec, move *Move) {
-		wire.Uint(c, &move.Slot)
-		c.FlaggedAddress(&move.Address, &move.IsTranslated)
-	})
+	wire.Slice(c, &m.Moves, ring.MaxGroupSize)
 	if m.Transition == TransitionOpen {
 		wire.Ref(c, &m.OpenSignature)
 	}

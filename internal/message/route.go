@@ -65,7 +65,7 @@ func (m *RouteRequest) BuildReply(proof *ring.Proof) *RouteReply {
 			known[slot] = member
 		}
 	}
-	return &RouteReply{wire.Encode(wire.Func(func(c *wire.Codec) { proof.CodeDelta(c, known) }))}
+	return &RouteReply{Delta: wire.Encode(wire.Func(func(c *wire.Codec) { proof.CodeDelta(c, known) }))}
 }
 
 // Code implements wire.Value.
@@ -84,6 +84,8 @@ type RouteReply struct {
 	// Delta is a proof without the members that the requester holds. It is empty if the sender
 	// knows nothing better than the held route.
 	Delta []byte
+	// Hints belong to that proof, or else to the held route.
+	Hints ring.Hints
 }
 
 // DecodeProof returns the unverified proof in m. held is the argument of SetHeld, or nil.
@@ -97,7 +99,12 @@ func (m *RouteReply) DecodeProof(held *ring.Config) (*ring.Proof, error) {
 }
 
 // Code implements wire.Value.
-func (m *RouteReply) Code(c *wire.Codec) { c.Bytes(&m.Delta, maxRouteSize) }
+func (m *RouteReply) Code(c *wire.Codec) {
+	c.Bytes(&m.Delta, maxRouteSize)
+	if c.IsDecoding() && c.HasMore() || !m.Hints.IsEmpty() {
+		m.Hints.Code(c)
+	}
+}
 
 // ReferralRequest asks any peer for a few members of the closest group to Target that it knows.
 type ReferralRequest struct {
@@ -122,7 +129,7 @@ func (m *ReferralRequest) Code(c *wire.Codec) {
 type Referral struct {
 	// Monitors are members of the group of Prefix.
 	Prefix   keyspace.Prefix
-	Monitors []ring.Member
+	Monitors []ring.Contact
 	// HasRoute says that the sender itself is the peer to ask for the route to the target.
 	HasRoute bool
 	// IsHot says that the sender sheds the reads of a hot key, and should be spared its route too.

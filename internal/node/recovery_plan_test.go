@@ -101,7 +101,7 @@ func TestRelayedReportsOfAnotherSideSkipNoCandidate(t *testing.T) {
 	}
 	for _, reporter := range far {
 		slot, signed := stalled.FindSlot(reporter.Key.ID()), report
-		signed.Address = stalled.Members[slot].Address
+		signed.Endpoint.Address = stalled.Members[slot].Address
 		statement := ring.SignStatement(reporter.Key, stalled.Hash(), slot, ring.Claim{Kind: ring.ClaimReport, Round: 1 << 40, Subject: signed.Hash()})
 		statement.Report = &signed
 		for _, peer := range near {

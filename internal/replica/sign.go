@@ -47,12 +47,12 @@ func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
 }
 
 // openMapping sends one heartbeat to aggregator, which then reaches the member directly. The
-// address is only a claim, so it may be private only if those of the monitors of config are.
+// address is only a claim, so it may be private only if those of the members of config are.
 func (s *signer) openMapping(aggregator ring.Contact, config *ring.Config) {
-	if config == nil || config.Monitors() == 0 {
+	if config == nil || config.Reachable() == 0 {
 		return
 	}
-	for slot := range config.Monitors().All() {
+	for slot := range config.Reachable().All() {
 		if !rpc.IsInScope(config.Members[slot].Address.Addr(), aggregator.Address.Addr()) {
 			return
 		}

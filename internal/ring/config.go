@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
@@ -15,10 +14,6 @@ import (
 const (
 	// MaxPredecessors limits the configurations that one configuration takes over from.
 	MaxPredecessors = 8
-	// MaxMonitors limits the members of a group that receive heartbeats and forward.
-	MaxMonitors = 20
-	// minFrontends is the number of untranslated addresses that can serve the clients of a group.
-	minFrontends = 8
 
 	configDomain = "pollen configuration v1\x00"
 )
@@ -81,21 +76,6 @@ const (
 	OriginReset
 )
 
-// Member is the holder of a slot.
-type Member struct {
-	ID identity.ID
-	// Address is zero for a member behind NAT.
-	Address netip.AddrPort
-	// IsTranslated is that of the member's Contact.
-	IsTranslated bool
-}
-
-// Code implements wire.Value.
-func (m *Member) Code(c *wire.Codec) {
-	m.ID.Code(c)
-	c.FlaggedAddress(&m.Address, &m.IsTranslated)
-}
-
 // Config is the membership of one group in one epoch. It is immutable once shared.
 type Config struct {
 	Ref
@@ -157,65 +137,6 @@ func (c *Config) AllSlots() Slots { return ^Slots(0) >> (MaxGroupSize - c.Size()
 // FindSlot returns the slot of id, or -1.
 func (c *Config) FindSlot(id identity.ID) int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
-}
-
-// Reachable returns the members that have an address.
-func (c *Config) Reachable() (reachable Slots) {
-	for slot, member := range c.Members {
-		if member.Address.IsValid() {
-			reachable = reachable.With(slot)
-		}
-	}
-	return reachable
-}
-
-// Frontends returns the reachable members that clients contact first. Those with a translated
-// address would hold a NAT mapping for each client, so they count only if the others are too few.
-func (c *Config) Frontends() Slots {
-	var public Slots
-	for slot, member := range c.Members {
-		if member.Address.IsValid() && !member.IsTranslated {
-			public = public.With(slot)
-		}
-	}
-	if public.Count() < minFrontends {
-		return c.Reachable()
-	}
-	return public
-}
-
-// Monitors returns the first MaxMonitors reachable members, frontends first. Every member sends them
-// heartbeats, so they detect failures first and can forward to members behind NAT.
-func (c *Config) Monitors() (monitors Slots) {
-	for _, class := range [...]Slots{c.Frontends(), c.Reachable()} {
-		for slot := range class.All() {
-			if monitors.Count() < MaxMonitors {
-				monitors = monitors.With(slot)
-			}
-		}
-	}
-	return monitors
-}
-
-// Contact returns the contact of a slot. The relays of a member behind NAT are the monitors
-// that follow its slot.
-func (c *Config) Contact(slot int) Contact {
-	contact := Contact{ID: c.Members[slot].ID, Address: c.Members[slot].Address}
-	if contact.IsReachable() {
-		return contact
-	}
-	for _, monitor := range SelectRelays(slices.Collect(c.Monitors().All()), slot) {
-		contact.Relays = append(contact.Relays, c.Contact(monitor))
-	}
-	return contact
-}
-
-// SelectRelays returns up to MaxRelays of available for the member in slot.
-func SelectRelays[T any](available []T, slot int) (relays []T) {
-	for index := range min(len(available), MaxRelays) {
-		relays = append(relays, available[(slot+index)%len(available)])
-	}
-	return relays
 }
 
 // Hash returns the digest that identifies c.

@@ -23,11 +23,11 @@ func buildMixedConfig(translatedCount, publicCount int) *Config {
 }
 
 func TestTranslatedMembersAreFrontendsOnlyIfPublicOnesAreFew(t *testing.T) {
-	config := buildMixedConfig(30, minFrontends)
-	require.Equal(t, Slots(1<<minFrontends-1)<<30, config.Frontends())
-	require.Equal(t, config.Frontends()|(1<<(MaxMonitors-minFrontends)-1), config.Monitors())
+	config := buildMixedConfig(30, minMonitors)
+	require.Equal(t, Slots(1<<minMonitors-1)<<30, config.Frontends())
+	require.Equal(t, config.Frontends()|(1<<(MaxMonitors-minMonitors)-1), config.Monitors())
 
-	config = buildMixedConfig(30, minFrontends-1)
+	config = buildMixedConfig(30, minMonitors-1)
 	require.Equal(t, config.Reachable(), config.Frontends())
 	require.Equal(t, Slots(1<<MaxMonitors-1), config.Monitors())
 }
@@ -44,7 +44,7 @@ func TestTranslatedFlagIsOneOptionalByte(t *testing.T) {
 		var decoded Member
 		require.NoError(t, wire.Decode(flagged, &decoded))
 		require.Equal(t, member, decoded)
-		flagged[len(flagged)-1] = 2
+		flagged[len(flagged)-1] = relaysBit
 		require.ErrorIs(t, wire.Decode(flagged, &decoded), wire.ErrMalformed)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/wire"
 )
 
 // Limits of the ring formats.
@@ -17,8 +16,6 @@ const (
 	MaxGroupSize = 64
 	// MaxDepth is the length, in bits, of the longest prefix that a group can hold.
 	MaxDepth = 24
-	// MaxRelays is the number of relays in a Contact.
-	MaxRelays = 4
 )
 
 // Network holds the public parameters that every process of a network shares. Its keys and
@@ -122,44 +119,6 @@ func signHash(key *identity.Key, domain string, hash Hash) identity.Signature {
 }
 
 func buildSignedMessage(domain string, hash Hash) []byte { return append([]byte(domain), hash[:]...) }
-
-// Contact is a peer and the way to reach it.
-type Contact struct {
-	ID identity.ID
-	// Address accepts unsolicited datagrams. It is zero for a peer behind NAT.
-	Address netip.AddrPort
-	// IsTranslated is set if Address belongs to a full-cone NAT or a forwarded port. That router
-	// holds a mapping for each remote peer.
-	IsTranslated bool
-	// Relays are reachable peers that hold a NAT mapping of this peer. They have no relays.
-	Relays []Contact
-}
-
-// Equal reports whether p and other have the same addresses and relays.
-func (p Contact) Equal(other Contact) bool {
-	return p.ToMember() == other.ToMember() && slices.EqualFunc(p.Relays, other.Relays, Contact.Equal)
-}
-
-// IsReachable reports whether the peer accepts unsolicited datagrams.
-func (p Contact) IsReachable() bool { return p.Address.IsValid() }
-
-// ToMember returns the peer as the holder of a slot.
-func (p Contact) ToMember() Member {
-	return Member{ID: p.ID, Address: p.Address, IsTranslated: p.IsTranslated}
-}
-
-// Code implements wire.Value.
-func (p *Contact) Code(c *wire.Codec) {
-	p.codeDirect(c)
-	if !p.IsReachable() {
-		wire.SliceFunc(c, &p.Relays, MaxRelays, func(c *wire.Codec, relay *Contact) { relay.codeDirect(c) })
-	}
-}
-
-func (p *Contact) codeDirect(c *wire.Codec) {
-	p.ID.Code(c)
-	c.FlaggedAddress(&p.Address, &p.IsTranslated)
-}
 
 // IsBootstrapAddress reports whether a bootstrap peer has address.
 func (n *Network) IsBootstrapAddress(address netip.AddrPort) bool {

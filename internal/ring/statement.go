@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/wire"
@@ -130,10 +129,8 @@ type Report struct {
 	ListNumber uint64
 	// FailedCandidates are the indexes, in that list, of candidates that did not answer.
 	FailedCandidates []uint16
-	// Address is the current address of the member, or zero behind NAT.
-	Address netip.AddrPort
-	// IsTranslated is that of the member's Contact.
-	IsTranslated bool
+	// Endpoint is the current one of the member.
+	Endpoint Endpoint
 	// Stall is the member's ClaimStall statement while its group cannot form a quorum.
 	Stall *Statement
 }
@@ -146,7 +143,7 @@ func (r *Report) Code(c *wire.Codec) {
 	wire.Uint(c, &r.Suspects)
 	wire.Uint(c, &r.ListNumber)
 	wire.SliceFunc(c, &r.FailedCandidates, MaxCandidates, wire.Uint[uint16])
-	c.FlaggedAddress(&r.Address, &r.IsTranslated)
+	r.Endpoint.Code(c)
 	wire.Optional(c, &r.Stall)
 }
 

@@ -36,11 +36,14 @@ func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteReques
 		// Whole routes for a crowd would delay the hints that send it to the aggregators.
 		return
 	}
-	var proof *ring.Proof
+	reply := new(message.RouteReply)
 	if answer := r.chooseAnswer(m); answer != nil {
-		proof = answer.Proof
+		reply = m.BuildReply(answer.Proof)
+		reply.Hints = answer.Hints
+	} else if held := r.table.find(m.Target); held != nil && m.Held != nil && held.Config.Ref == *m.Held {
+		reply.Hints = held.Hints
 	}
-	request.Reply(m.BuildReply(proof))
+	request.Reply(reply)
 }
 
 func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
@@ -55,12 +58,12 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 	if answer != nil {
 		config := answer.Config
 		referral.Prefix = config.Prefix
-		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.Monitors == 0 || config.FindSlot(r.transport.Self()) >= 0)
+		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.Frontends == 0 || config.FindSlot(r.transport.Self()) >= 0)
 		referral.IsHot = r.isShedding()
 		slots := slices.Collect(answer.Monitors.All())
 		for _, index := range r.env.Random().Perm(len(slots)) {
 			if !referral.HasRoute && len(referral.Monitors) < min(int(m.MonitorCount), message.MaxReferralMonitors) {
-				referral.Monitors = append(referral.Monitors, config.Members[slots[index]])
+				referral.Monitors = append(referral.Monitors, answer.GetEntryPoint(slots[index]))
 			}
 		}
 	}

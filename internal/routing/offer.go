@@ -25,7 +25,7 @@ func (r *Router) OfferRoute(ref ring.Ref) {
 	if neighbour != nil {
 		slots := slices.Collect(neighbour.Monitors.All())
 		for _, index := range random.Perm(len(slots))[:min(offerWidth, len(slots))] {
-			r.transport.Send(neighbour.Config.Contact(slots[index]), offer)
+			r.transport.Send(neighbour.Contact(slots[index]), offer)
 		}
 	}
 	if ref.Prefix.Length > fingerBits {

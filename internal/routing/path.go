@@ -49,7 +49,7 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 	r := s.router
 	group := r.table.findBest(func(group *Route) int {
 		isExcluded := s.options.IsSuspect && group.Config.Prefix.Contains(s.key) || !acceptsUnconfirmed && group.IsUnconfirmed(r.env.Now())
-		if isExcluded || s.pathCounts[group] >= group.Frontends.Count() {
+		if isExcluded || s.pathCounts[group] >= group.ListEntrySlots().Count() {
 			return -1
 		}
 		return maxPaths + 2*s.countCommonBits(group.Config.Prefix) - s.pathCounts[group]
@@ -58,14 +58,14 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 		return false
 	}
 	s.pathCounts[group]++
-	for _, slot := range r.ranker.Rank(group.Config, group.Frontends, func(slot int) time.Duration {
+	for _, slot := range r.ranker.Rank(group.Config, group.ListEntrySlots(), func(slot int) time.Duration {
 		// The narrow searches of a large burst spare the NAT table.
 		if s.options.Width == 1 && r.ranker.GetRTT(group.Config.Members[slot].ID) == 0 {
 			return fanout.Penalty / 2
 		}
 		return 0
 	}) {
-		switch contact := group.Config.Contact(slot); {
+		switch contact := group.Contact(slot); {
 		case s.asked[contact.ID]:
 			continue
 		case group.Config.Prefix.Contains(s.key):
@@ -144,9 +144,9 @@ func (s *search) followReferral(from hop, referral *message.Referral) {
 		s.referrers, width = append(s.referrers, from.Contact), s.options.Width
 	}
 	for _, monitor := range referral.Monitors {
-		next := hop{ring.Contact{ID: monitor.ID, Address: monitor.Address}, from.index + 1, referral.Prefix}
+		next := hop{monitor, from.index + 1, referral.Prefix}
 		switch {
-		case s.asked[next.ID] || !rpc.IsInScope(from.Address.Addr(), next.Address.Addr()):
+		case s.asked[next.ID] || !rpc.IsContactInScope(from.Contact, monitor):
 		case width > 0:
 			width--
 			s.requestReferral(next)

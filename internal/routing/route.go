@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/ring"
@@ -10,8 +11,11 @@ import (
 type Route struct {
 	Proof  *ring.Proof
 	Config *ring.Config
-	// Frontends are the members that a client contacts, and Monitors those of them that forward.
+	// Frontends are the reachable members that a client contacts, and Monitors the members that forward for it. In a group
+	// with few reachable members, some monitors are no frontends, and are reached through relays.
 	Frontends, Monitors ring.Slots
+	// Hints are the latest known changes of the contacts in Config.
+	Hints ring.Hints
 	// storedAt is when the route entered the cache, or its estimated origin if it is from an earlier run.
 	storedAt, usedAt time.Duration
 	// The latest times, or zero, at which the route was seen to be current, gave a quorum, and was
@@ -21,8 +25,25 @@ type Route struct {
 
 func newRoute(proof *ring.Proof) *Route {
 	config := proof.Config()
-	return &Route{Proof: proof, Config: config, Frontends: config.Frontends(), Monitors: config.Monitors() & config.Frontends()}
+	frontends := config.Frontends()
+	return &Route{Proof: proof, Config: config, Frontends: frontends, Monitors: config.Monitors() &^ (config.Reachable() &^ frontends)}
 }
+
+// Contact returns all known paths to the member in slot.
+func (r *Route) Contact(slot int) ring.Contact { return r.Hints.Contact(r.Config, slot) }
+
+// GetEntryPoint returns the short contact of the monitor in slot, for a referral or a directory.
+func (r *Route) GetEntryPoint(slot int) ring.Contact {
+	contact := r.Contact(slot)
+	if len(r.Hints.Relays) > 0 && !contact.IsReachable() {
+		// The relays of the configuration, which come first, have probably failed.
+		slices.Reverse(contact.Relays[min(1, len(contact.Relays)):])
+	}
+	return contact.ToEntryPoint()
+}
+
+// ListEntrySlots returns the members that a client may ask without a forwarder. It is never empty.
+func (r *Route) ListEntrySlots() ring.Slots { return r.Frontends | r.Monitors }
 
 // NoteQuorum records that a quorum of r has answered at now.
 func (r *Route) NoteQuorum(now time.Duration) { r.confirmedAt, r.succeededAt = now, now }

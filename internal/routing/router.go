@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -107,6 +108,18 @@ func (r *Router) Ranker() *fanout.Ranker { return r.ranker }
 // Add caches proof, which the caller has verified, unless a newer route replaces it.
 func (r *Router) Add(proof *ring.Proof) { r.store(proof, r.env.Now()) }
 
+// SetHints replaces the hints of the route ref, if that is cached.
+func (r *Router) SetHints(ref ring.Ref, hints ring.Hints) {
+	if route := r.table.findRef(ref); route != nil {
+		route.Hints = hints
+	}
+}
+
+// isInScope reports whether another peer may name address: a private one only in a private network.
+func (r *Router) isInScope(address netip.Addr) bool {
+	return rpc.IsInScope(r.network.Supervisor.Address.Addr(), address)
+}
+
 // store caches proof and returns its route, or nil if it is superseded or never serves.
 func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *Route {
 	config := proof.Config()
@@ -170,7 +183,7 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 	for attempt := 0; len(routes) > 0 && attempt < 8*count && len(sample) < count; attempt++ {
 		group := routes[random.IntN(len(routes))]
 		if slots := slices.Collect(group.Frontends.All()); len(slots) > 0 {
-			add(group.Config.Contact(slots[random.IntN(len(slots))]))
+			add(group.Config.Members[slots[random.IntN(len(slots))]].ToContact())
 		}
 	}
 	for _, index := range random.Perm(len(r.bootstrap)) {
@@ -201,7 +214,13 @@ func (r *Router) requestRoute(from ring.Contact, key keyspace.Key, exact *ring.R
 			onDone(nil, err)
 			return
 		}
-		onDone(r.acceptReply(reply, held, exact))
+		route, err := r.acceptReply(reply, held, exact)
+		if err == nil && route != nil {
+			route.Hints = reply.Hints.Filter(r.isInScope)
+		} else if held != nil && len(reply.Delta) == 0 && !reply.Hints.IsEmpty() {
+			r.SetHints(held.Ref, reply.Hints.Filter(r.isInScope))
+		}
+		onDone(route, err)
 	})
 }
 

@@ -35,12 +35,12 @@ func TestReadSurvivesFalseReferrals(t *testing.T) {
 		"empty":     func(*static.Cluster, keyspace.Prefix) *message.Referral { return &message.Referral{} },
 		"own route": func(*static.Cluster, keyspace.Prefix) *message.Referral { return &message.Referral{HasRoute: true} },
 		"no address": func(*static.Cluster, keyspace.Prefix) *message.Referral {
-			return &message.Referral{Monitors: make([]ring.Member, 3)}
+			return &message.Referral{Monitors: make([]ring.Contact, 3)}
 		},
 		"absent monitors": func(c *static.Cluster, target keyspace.Prefix) *message.Referral {
 			referral := &message.Referral{Prefix: target}
 			for range message.MaxReferralMonitors {
-				referral.Monitors = append(referral.Monitors, ring.Member{ID: static.MakeKey(c.Random().Uint64()).ID(), Address: virtual.MakeAddress(1 << 19)})
+				referral.Monitors = append(referral.Monitors, ring.Contact{ID: static.MakeKey(c.Random().Uint64()).ID(), Address: virtual.MakeAddress(1 << 19)})
 			}
 			return referral
 		},

@@ -25,7 +25,7 @@ func listNotifiers(route *routing.Route, key keyspace.Key, count int) (slots rin
 		// The keys of one range share their first bits.
 		return binary.BigEndian.Uint64(route.Config.Members[slot].ID[:]) ^ binary.BigEndian.Uint64(key[len(key)/2:])
 	}
-	ranked := slices.SortedFunc(route.Frontends.All(), func(a, b int) int { return cmp.Compare(computeDistance(a), computeDistance(b)) })
+	ranked := slices.SortedFunc(cmp.Or(route.Frontends, route.Monitors).All(), func(a, b int) int { return cmp.Compare(computeDistance(a), computeDistance(b)) })
 	for _, slot := range ranked[:min(count, len(ranked))] {
 		slots = slots.With(slot)
 	}
@@ -36,7 +36,7 @@ func listNotifiers(route *routing.Route, key keyspace.Key, count int) (slots rin
 func AnnounceStored(t rpc.Transport, route *routing.Route, stored *record.Record) {
 	announcement := &message.WriteStored{Key: stored.Key(), Version: stored.Version()}
 	for slot := range listNotifiers(route, announcement.Key, notifierCount+spareNotifierCount).All() {
-		t.Send(route.Config.Contact(slot), announcement)
+		t.Send(route.Contact(slot), announcement)
 	}
 }
 
@@ -49,5 +49,5 @@ func chooseMember(e env.Env, route *routing.Route, slots ring.Slots, excluded []
 		}
 	}
 	candidates := slices.Collect(cmp.Or(preferred, slots, route.Config.AllSlots()).All())
-	return route.Config.Contact(candidates[e.Random().IntN(len(candidates))])
+	return route.Contact(candidates[e.Random().IntN(len(candidates))])
 }

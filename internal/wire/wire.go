@@ -176,26 +176,27 @@ const maxAddressSize = 18
 
 // Address codes an IPv4 or IPv6 socket address, or the zero address.
 func (c *Codec) Address(field *netip.AddrPort) {
-	var flag bool
-	c.FlaggedAddress(field, &flag)
-	c.Require(!flag, "unexpected address flag")
+	var flags uint8
+	c.FlaggedAddress(field, &flags)
+	c.Require(flags == 0, "unexpected address flag")
 }
 
-// FlaggedAddress codes an address and a flag, which is false for the zero address. A set flag is
-// an extra byte after the port, so the encoding without it is that of Address.
-func (c *Codec) FlaggedAddress(field *netip.AddrPort, flag *bool) {
+// FlaggedAddress codes an address and flags, which are zero for the zero address. Other flags are
+// an extra byte after the port, so the encoding without any is that of Address.
+func (c *Codec) FlaggedAddress(field *netip.AddrPort, flags *uint8) {
 	data := make([]byte, 0, maxAddressSize+1)
 	if field.IsValid() {
 		data = binary.BigEndian.AppendUint16(append(data, field.Addr().Unmap().AsSlice()...), field.Port())
-		if *flag {
-			data = append(data, 1)
+		if *flags != 0 {
+			data = append(data, *flags)
 		}
 	}
 	data = data[:c.codeLength(len(data), maxAddressSize+1)]
 	c.Fixed(data)
 	if c.IsDecoding() && len(data) > 0 {
-		if *flag = len(data)%2 == 1; *flag {
-			c.Require(data[len(data)-1] == 1, "invalid address flag")
+		if len(data)%2 == 1 {
+			*flags = data[len(data)-1]
+			c.Require(*flags != 0, "invalid address flags")
 			data = data[:len(data)-1]
 		}
 		portOffset := max(len(data)-2, 0)

@@ -69,7 +69,7 @@ func proposeConflictingValues(c *Colluder, to ring.Contact, m message.Message) b
 	if c.chooseShared(2, to.ID[:], p.membership.hash[:], []byte{byte(p.round)}) == 0 {
 		return p.send(to, p.honest)
 	}
-	alternative := message.Proposal{ListNumber: p.honest.ListNumber, Moves: []message.Move{{Slot: uint8(p.membership.slot)}}}
+	alternative := message.Proposal{ListNumber: p.honest.ListNumber, Moves: []ring.Move{{Slot: uint8(p.membership.slot)}}}
 	return p.send(to, alternative, c.signReport(p.membership, &ring.Report{ListNumber: p.honest.ListNumber}))
 }
 

@@ -33,7 +33,7 @@ func sendFalseReferral(c *Colluder, request *rpc.Request) bool {
 			id = identity.GenerateKey(c.env.Random()).ID()
 		}
 		address := netip.AddrPortFrom(request.Address.Addr(), uint16(1+c.env.Random().IntN(maxUnusedPort)))
-		referral.Monitors = append(referral.Monitors, ring.Member{ID: id, Address: address})
+		referral.Monitors = append(referral.Monitors, ring.Contact{ID: id, Address: address})
 	}
 	request.Reply(referral)
 	return true

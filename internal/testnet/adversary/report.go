@@ -23,7 +23,7 @@ func init() {
 func (c *Colluder) buildAccusation(s *membership, stallSubject ring.Hash) *ring.Report {
 	report := &ring.Report{
 		Suspects: s.config.AllSlots() &^ c.listColluders(s.config),
-		Address:  s.config.Members[s.slot].Address,
+		Endpoint: s.config.Members[s.slot].Endpoint(),
 		Stall:    c.sign(s, ring.Claim{Kind: ring.ClaimStall, Subject: stallSubject}),
 	}
 	if list := c.loadList(s); list != nil {
@@ -75,7 +75,7 @@ func reportFutureList(c *Colluder) bool {
 			return false
 		}
 		s.hasReportedList = true
-		report := &ring.Report{ListNumber: math.MaxInt64, Address: s.config.Members[s.slot].Address}
+		report := &ring.Report{ListNumber: math.MaxInt64, Endpoint: s.config.Members[s.slot].Endpoint()}
 		c.sendToMembers(s, s.buildUpdate(c.signReport(s, report)))
 		return true
 	})

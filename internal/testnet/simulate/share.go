@@ -60,7 +60,7 @@ func (s *sharedData) shareList(received message.Message) {
 }
 
 func areContactsEqual(a, b ring.Contact) bool {
-	return a.ID == b.ID && a.Address == b.Address && a.IsTranslated == b.IsTranslated && slices.EqualFunc(a.Relays, b.Relays, areContactsEqual)
+	return a.ToMember() == b.ToMember() && slices.EqualFunc(a.Relays, b.Relays, areContactsEqual)
 }
 
 // sharingTransport shares the candidate lists and routes that a peer receives.
