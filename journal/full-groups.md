@@ -25,8 +25,8 @@ third serves again after the partition. With only the rule for epochs, the third
 
 **We missed merges.** Campaign seed 2500 merged a half of 5 members with a full one of 7, and the result had the 5. A half now takes part only if its sibling has its own minimum size, which once true stays true,
 and the supervisor orders no other merge (`TestFullGroupDoesNotMergeWithASmallerOne`).
-In seed 3200, a group of 5 was recovered with 5 members although its decided successor had 10. Such a plan now grows too, as far as its list has candidates. Without those it stays smaller, since it needs
-a majority of the smaller configuration anyway. That seed and 60 seeds of growing rings pass; there is no scripted test.
+In seed 3200, a group of 5 was recovered with 5 members although its decided successor had 10. Such a plan now grows too, as far as its list has candidates. Without those it stayed smaller, until
+[another seed](seeds-after-the-redesign.md) showed that.
 
 **Limits.** Vacancies are still filled from the peers that the supervisor reaches, so a side on which a third of the candidates collude can still weaken a group, as it can in a larger network.
 The campaign's addresses are on loopback, so it sets the minimum itself, on half of its seeds.

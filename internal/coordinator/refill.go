@@ -76,7 +76,13 @@ func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {
 	if !isOverdue && (isDepleted || hadTimeToRegister && len(s.groups) == 0) || hadTimeToRegister && s.lacksRunningPeers(isOverdue) {
 		s.refill.depletedAt = s.env.Now()
 	}
-	if !s.refill.isActive || !s.hasRefilled(previous) {
+	if s.hasRefilled(previous) {
+		s.endRefill()
+	}
+}
+
+func (s *Supervisor) endRefill() {
+	if !s.refill.isActive {
 		return
 	}
 	s.refill.isActive = false

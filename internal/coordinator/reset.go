@@ -128,6 +128,10 @@ func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring
 		onDone(nil, errRefilling)
 		return
 	}
+	if s.hasResetWholeRing {
+		// A registry that is complete enough for the groups is so for their lists, without which none can be recovered.
+		s.endRefill()
+	}
 	if s.sampledResets[prefix] {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/group"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 )
@@ -29,4 +31,27 @@ func TestFullGroupDoesNotMergeWithASmallerOne(t *testing.T) {
 			n.ServeFor(time.Second)
 		})
 	}
+}
+
+// The list has no candidate with which the recovery could grow as the decided successor has.
+func TestRecoveryKeepsTheSlotsOfAFullSuccessor(t *testing.T) {
+	n, configs := startDisjointGroups(t, 0)
+	n.Parameters.MinGroupSize = 7
+	peers := n.ListMembers(configs[0])
+	n.SendList(configs[0], ring.ResizeNone, peers[:5])
+	n.RunFor(2 * time.Minute)
+	n.SendDecision(n.WaitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.Members = next.Members[:5] })
+	small := n.WaitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 5 })[0]
+	n.SendList(small, ring.ResizeNone, n.ListMembers(small))
+	n.RunFor(time.Minute)
+
+	small = n.WaitUntilHealthy(time.Second)[0]
+	n.IsWithheld = func(_ *cluster.Peer, m message.Message) bool { return cluster.CarriesCheckpointVote(m) }
+	n.SendDecision(small, func(next *ring.Config) { next.Members = configs[0].Members })
+	n.RestartSupervisor()
+	n.WaitUntil(5*time.Minute, func() bool { return n.FindMaxGeneration() > 0 })
+	require.False(t, n.HasMembership(func(s group.Status) bool { return s.Config.Generation > 0 && s.Config.Size() < 7 }))
+	n.Faults = cluster.Faults{}
+	n.WaitUntilHealthy(5 * time.Minute)
+	n.ServeFor(time.Second)
 }

@@ -196,15 +196,24 @@ func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment
 	list := m.findList()
 	filled := fillVacancies(m.config, list, proposal, ring.MaxGroupSize)
 	// A successor that has reached the minimum size may have served already.
-	needsMoreSlots := func(v *view) bool { return m.network.GetMinSuccessorSize(v.config) > m.config.Size() }
-	if list != nil && slices.ContainsFunc(m.listRecoveryPredecessors(), needsMoreSlots) {
+	largest := slices.MaxFunc(append(m.listRecoveryPredecessors(), m.view), func(a, b *view) int {
+		return a.config.Size() - b.config.Size()
+	}).config
+	minSize := m.network.GetMinSuccessorSize(largest)
+	if list != nil && minSize > m.config.Size() {
 		filled.grow(m.config)
+	}
+	for _, member := range largest.Members {
+		// Without candidates, the slots stay with their members, whether those run or not.
+		if filled.next.Size() < minSize && filled.next.FindSlot(member.ID) < 0 {
+			filled.next.Members = append(filled.next.Members, member)
+		}
 	}
 	// A single group need not wait for a list that lets it shrink.
 	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
 	if mayShrink && filled.unfilled.Count() > m.config.FaultLimit() {
 		survivorCount := m.config.Size() - proposal.Vacant.Count()
-		filled.removeUnfilled(max(m.getMinSuccessorSize(), m.config.MinRecoverySize(survivorCount)))
+		filled.removeUnfilled(max(minSize, m.config.MinRecoverySize(survivorCount)))
 	}
 	return filled
 }

@@ -52,6 +52,24 @@ func TestWholeNetworkMovesToCopiesOfItsDirectoriesTwice(t *testing.T) {
 	}
 }
 
+// Without a candidate list, the survivors are too few for a recovery, and the restarted supervisor signs none at first.
+func TestLastRangeThatStallsJustAfterARestoreIsRecoveredOnceTheSupervisorReturns(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 24, 1)
+	copyDisks(o.Peers)
+	source := o.exportDisks(o.Peers)
+	o.restoreSupervisorFromCopy()
+	o.RestartPeers(o.Peers)
+	o.requireReset(buildRestore(source), loader.OutcomeRollback, loader.OutcomeRollback)
+	o.RunFor(20 * time.Second)
+	o.SupervisorHost.Kill()
+	cluster.CrashPeers(o.listMembers(1)[:4])
+	o.RunFor(time.Minute)
+	o.RestartSupervisor()
+	o.RunFor(time.Minute)
+	o.RequireAllSaved()
+}
+
 func TestWholeNetworkIsRestoredFromAnArchiveAndTheKeys(t *testing.T) {
 	slowtest.Skip(t)
 	o := startOperator(t, 24, 2, shortenHeartbeat)

@@ -3,6 +3,7 @@ package loader_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -301,4 +302,24 @@ func TestResetOfTheOnlyGroupKeepsMinGroupSize(t *testing.T) {
 	})
 	o.requireReset(loader.Request{Prefixes: wholeRing}, loader.OutcomeComplete)
 	require.Equal(t, groupSize, o.Supervisor.Proofs()[0].Config().Size())
+}
+
+// The rerun cannot tell whether the group has opened and saved writes.
+func TestCommittedGroupThatIsLostNeedsARollbackWhichLosesNothing(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 30, 0, shortenHeartbeat)
+	old := o.WaitUntilHealthy(time.Second)[0]
+	l := o.SignReset(nil, wholeRing[0], 0)
+	l.Publish()
+	l.Seal()
+	l.StartGroup()
+	l.Load()
+	l.Commit()
+	members := o.ListMembers(l.First.Config())
+	slices.SortStableFunc(members, func(a, b *cluster.Peer) int { return old.FindSlot(a.Key.ID()) - old.FindSlot(b.Key.ID()) })
+	cluster.CrashPeers(members[:groupSize-minPromises+1])
+
+	require.ErrorContains(t, o.runReset(loader.Request{Prefixes: wholeRing, MembersGone: true}), "--accept-rollback")
+	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true}, loader.OutcomeRollback)
+	o.RequireAllSaved()
 }

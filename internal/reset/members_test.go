@@ -105,6 +105,36 @@ func TestColludersThatNameAFalseSuccessorOnlyLoseTheirCount(t *testing.T) {
 	c.RequireAllSaved()
 }
 
+// The colluders alone have seen the last precommit, so nobody else can describe the successor.
+func TestColludersThatOmitThePredecessorOfASuccessorBlockNoReset(t *testing.T) {
+	c := startRing(t, 30, 0)
+	old := c.FindHealthyGroup(wholeRing)
+	hidden := *old
+	hidden.Origin, hidden.Epoch, hidden.Predecessors = ring.OriginChange, old.Epoch+1, []ring.Hash{old.Hash()}
+	precommits := c.SignAsMembers(old, ring.Claim{Kind: ring.ClaimPrecommit, Subject: hidden.Hash()})
+	proof := c.Supervisor.Proofs()[0].Extend(ring.Step{Config: &hidden, Certificate: cluster.BuildCertificate(precommits)})
+	c.WrapTransport = func(_ *cluster.Peer, transport rpc.Transport) rpc.Transport {
+		return lyingTransport{transport, func(request, reply message.Message) message.Message {
+			switch request.(type) {
+			case *message.Seal:
+				return &message.SealReply{IsSealed: true, Successors: []message.Tag{message.NewTag(hidden.Hash())}}
+			case *message.Describe:
+				return message.DescribeProof(proof)
+			}
+			return reply
+		}}
+	}
+	restartWithFirstFile(c, c.ListMembers(old)[:1])
+	c.RunFor(5 * time.Second)
+
+	l := c.SignReset(nil, wholeRing, 0)
+	l.Publish()
+	require.Equal(t, groupSize, l.Seal())
+	require.Len(t, l.Sources.Groups, 2)
+	l.Finish()
+	c.RequireAllSaved()
+}
+
 // A replay finds the records of the load replaced, and the sealed members released.
 func TestReplayedRequestsOfALoaderChangeNothing(t *testing.T) {
 	slowtest.Skip(t)

@@ -186,6 +186,20 @@ func (s *search) sealMember(c *candidate, slot int, finish func(isSealed bool)) 
 	})
 }
 
+// findPredecessors takes the predecessors of c from the other candidates, if all are there. Colluders may be the only
+// members that know c, and omit them.
+func (s *search) findPredecessors(c *candidate) {
+	var predecessors []*ring.Config
+	for _, hash := range c.Config.Predecessors {
+		predecessor := s.findCandidate(message.NewTag(hash))
+		if predecessor == nil || predecessor.Config.Hash() != hash {
+			return
+		}
+		predecessors = append(predecessors, predecessor.Config)
+	}
+	c.Predecessors = predecessors
+}
+
 // completeCandidate asks member for the predecessors of c if they are unknown. Their hashes in c vouch for them.
 func (s *search) completeCandidate(c *candidate, member ring.Contact, onDone func()) {
 	if c.IsComplete() {
@@ -236,6 +250,7 @@ func (s *search) buildSources() Sources {
 	sources := Sources{IsComplete: true, RequiredPrefix: s.prefix}
 	var held []keyspace.Prefix
 	for _, c := range slices.DeleteFunc(slices.Clone(s.candidates), s.isReplaced) {
+		s.findPredecessors(c)
 		required := c.Config.Prefix
 		if c.Config.MergePrepared || c.Config.Origin == ring.OriginMergeRelease {
 			required = required.Parent()

@@ -144,7 +144,8 @@ func (c *resetCommand) scheduleAttempt() {
 // gone or colludes. A rollback is excused only for a configuration that may have saved writes.
 func (r *run) addFlags(request *loader.Request) {
 	request.MembersGone = true
-	for _, config := range r.listNeededConfigs() {
+	// The command cannot tell whether the committed group of an abandoned reset has opened.
+	for _, config := range append(r.listNeededConfigs(), r.monitor.ListUnserved(r.ring.Resets)...) {
 		survivorCount := r.countSurvivors(config) - r.monitor.CountOldDisks(config)
 		if survivorCount >= config.MinPromises() {
 			continue

@@ -1,6 +1,8 @@
 package invariant
 
 import (
+	"slices"
+
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
@@ -17,9 +19,14 @@ func (m *Monitor) checkRivalStart(config *ring.Config) {
 }
 
 // ListSealed returns the configurations that resets have replaced, and whose records no later group serves yet.
-func (m *Monitor) ListSealed(resets *ring.ResetList) (configs []*ring.Config) {
+func (m *Monitor) ListSealed(resets *ring.ResetList) []*ring.Config {
+	return slices.DeleteFunc(m.ListUnserved(resets), (*ring.Config).IsLoading)
+}
+
+// ListUnserved is ListSealed with the loading groups of abandoned resets.
+func (m *Monitor) ListUnserved(resets *ring.ResetList) (configs []*ring.Config) {
 	for _, config := range m.observed {
-		if config.IsLoading() || !resets.IsReplaced(config.Ref) {
+		if !resets.IsReplaced(config.Ref) {
 			continue
 		}
 		var served []keyspace.Prefix
