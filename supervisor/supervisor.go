@@ -70,12 +70,8 @@ func Start(network *pollen.Network, options Options) (_ *Supervisor, err error) 
 		return nil, fmt.Errorf("start supervisor: %w", err)
 	}
 	resolved := (*netfile.Resolved)(network)
-	// A machine may resolve its own public name to a loopback address, or not at all.
-	if options.ListenAddress == "" && resolved.HasSupervisorName() {
-		options.ListenAddress = fmt.Sprint(":", resolved.GetSupervisorPort())
-	}
 	d, err := daemon.StartSupervisor(daemon.SupervisorOptions{
-		Network: resolved.Network(), DataDirectory: options.DataDirectory,
+		Network: resolved.Network(), Resolver: resolved, DataDirectory: options.DataDirectory,
 		ListenAddress: options.ListenAddress, UploadLimit: options.UploadLimit, Logger: options.Logger,
 	})
 	if err != nil {

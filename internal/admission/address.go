@@ -57,6 +57,14 @@ func truncateAddress(ip netip.Addr, ipv4Length, ipv6Length uint64) prefixKey {
 	return prefixKey(bits&^(math.MaxUint64>>length) | length)
 }
 
+// GetShardKey returns the key that selects the ring.Shard of ip. A block has one shard, so its caps are local to that.
+func GetShardKey(ip netip.Addr) uint64 {
+	if isLocal(ip) {
+		return uint64(getAddressPrefix(ip))
+	}
+	return uint64(getBlockPrefix(ip))
+}
+
 func isLocal(ip netip.Addr) bool { return ip.IsLoopback() || ip.IsPrivate() }
 
 // computeWeight returns 1, or less if the subnet or block of a is over its cap.

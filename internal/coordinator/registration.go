@@ -14,7 +14,7 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if !request.Address.IsValid() {
 		return
 	}
-	reply := &message.PuzzleReply{Puzzle: *s.gate.IssuePuzzle(request.From, request.Address, s.env.Now())}
+	reply := &message.PuzzleReply{Puzzle: *s.gate.IssuePuzzle(request.From, request.Address, s.env.Now()), Source: request.Address}
 	if puzzleRequest.NeedsSeedPeers {
 		reply.SeedPeers = s.registry.SampleSeedPeers(message.MaxSeedPeers, s.env.Random(), s.env.Now())
 	}

@@ -70,13 +70,9 @@ type Daemon struct {
 	keyLocks
 
 	// network is a copy, whose keys and addresses change on the event loop.
-	network *ring.Network
-	node    *node.Node
-	// supervisorAddresses are those of its host name. rotatedAt is when the current one was selected.
-	supervisorAddresses []netip.AddrPort
-	rotatedAt           time.Duration
-	cancelRotation      env.Cancel
-	lookupStats         LookupStats
+	network     *ring.Network
+	node        *node.Node
+	lookupStats LookupStats
 }
 
 // Start starts a peer or a client.
@@ -134,7 +130,8 @@ func (d *Daemon) start(options Options) (err error) {
 	if savedRevision > options.Network.Revision {
 		d.addShippedHosts(options.Resolver, options.Network, savedSupervisor)
 	}
-	d.followHostNames(options.Resolver, hostsChanged)
+	addresses := &addressBook{host: d.host, network: d.network, transport: d.node.Transport, addBootstrapPeers: d.node.Router.AddBootstrapPeers}
+	addresses.followHostNames(options.Resolver, hostsChanged)
 	if options.DataDirectory != "" {
 		updates.maintain(d.host, d.network)
 		d.runInBackground(func(ctx context.Context) { cache.maintain(ctx, d) })

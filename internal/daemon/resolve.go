@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/transport"
 )
 
 const (
@@ -51,20 +51,38 @@ func loadNetwork(updates *updateFile) *ring.Network {
 	network := updates.load()
 	if network.Revision > updates.original.Revision {
 		hosts, _ := resolveHosts(context.Background(), nil, network.Update) // followHostNames tries again.
-		network.Supervisor.Address, network.Bootstrap = cmp.Or(hosts.Supervisor...), hosts.Bootstrap
+		hosts.SetAddresses(network)
 	}
 	return network
 }
 
-// followHostNames keeps the addresses in the network current until the daemon stops.
-func (d *Daemon) followHostNames(resolver Resolver, updated signal) {
+// addressBook keeps the addresses in the network of a daemon current.
+type addressBook struct {
+	*host
+	network   *ring.Network
+	transport *transport.Endpoint
+	// addBootstrapPeers receives the resolved bootstrap peers.
+	addBootstrapPeers func([]ring.Contact)
+	// supervisorAddresses are those of the host name of each supervisor. rotatedAt is when the current one was selected.
+	supervisorAddresses [ring.MaxSupervisors][]netip.AddrPort
+	rotatedAt           [ring.MaxSupervisors]time.Duration
+	cancelRotation      env.Cancel
+}
+
+// followHostNames runs until the daemon stops.
+func (d *addressBook) followHostNames(resolver Resolver, updated signal) {
 	resolveInterval := max(firstResolveRetryDelay, d.network.Timing.Lease/resolutionsPerLease)
 	d.runInBackground(func(ctx context.Context) {
 		for failureCount := 0; ; failureCount++ {
 			var update *ring.NetworkUpdate
-			d.Do(func(*node.Node) { update = d.network.Update })
+			_ = d.loop.Do(func() { update = d.network.Update })
 			hosts, err := resolveHosts(ctx, resolver, update)
-			d.Do(func(*node.Node) { d.applyHosts(hosts) })
+			_ = d.loop.Do(func() {
+				// After a further update, the first supervisor may be another one.
+				if update == d.network.Update {
+					d.applyHosts(hosts)
+				}
+			})
 			delay := ratelimit.ComputeBackoff(firstResolveRetryDelay, maxResolveRetryDelay, failureCount)
 			if err == nil {
 				delay, failureCount = resolveInterval, 0
@@ -91,6 +109,7 @@ func (d *Daemon) addShippedHosts(resolver Resolver, shipped *ring.Network, saved
 					contacts = append(contacts, ring.Contact{Address: address})
 				}
 			}
+			contacts = append(contacts, shipped.ExtraSupervisors...)
 			contacts = slices.DeleteFunc(contacts, func(contact ring.Contact) bool { return !contact.IsReachable() })
 			if d.Do(func(n *node.Node) { n.Router.AddBootstrapPeers(contacts) }); err == nil {
 				return
@@ -101,28 +120,35 @@ func (d *Daemon) addShippedHosts(resolver Resolver, shipped *ring.Network, saved
 }
 
 // applyHosts keeps the previous addresses of the names that did not resolve.
-func (d *Daemon) applyHosts(hosts netfile.Hosts) {
-	if len(hosts.Supervisor) > 0 {
-		d.supervisorAddresses = hosts.Supervisor
-		if !slices.Contains(hosts.Supervisor, d.network.Supervisor.Address) {
-			d.network.Supervisor.Address = hosts.Supervisor[0]
+func (d *addressBook) applyHosts(hosts netfile.Hosts) {
+	for index, supervisor := range d.network.ListSupervisors() {
+		addresses := hosts.ListSupervisorAddresses(d.network, index)
+		if len(addresses) > 0 && !slices.Contains(addresses, supervisor.Address) {
+			d.network.SetSupervisorAddress(index, addresses[0])
 		}
-	}
-	if len(hosts.Supervisor) > 1 && d.cancelRotation == nil {
-		d.cancelRotation = env.Repeat(d.loop, addressTrialTime, d.rotateSupervisorAddress)
+		if len(addresses) > 0 || !slices.Contains(d.supervisorAddresses[index], supervisor.Address) {
+			d.supervisorAddresses[index] = addresses
+		}
+		if len(addresses) > 1 && d.cancelRotation == nil {
+			d.cancelRotation = env.Repeat(d.loop, addressTrialTime, d.rotateSupervisorAddresses)
+		}
 	}
 	if len(hosts.Bootstrap) > 0 {
 		d.network.Bootstrap = hosts.Bootstrap
-		d.node.Router.AddBootstrapPeers(hosts.Bootstrap)
+		d.addBootstrapPeers(hosts.Bootstrap)
 	}
 }
 
-// rotateSupervisorAddress selects the next address if the current one was tried and has not answered.
-func (d *Daemon) rotateSupervisorAddress() {
-	supervisor, addresses := &d.network.Supervisor, d.supervisorAddresses
-	link := d.node.Transport.GetLink(supervisor.ID)
-	if link.LastSent > max(link.LastReceived, d.rotatedAt) && (link.LastReceived == 0 || link.FailureCount > 0) {
-		supervisor.Address, d.rotatedAt = addresses[(slices.Index(addresses, supervisor.Address)+1)%len(addresses)], d.loop.Now()
+// rotateSupervisorAddresses selects the next address of each supervisor whose current one was tried and has not answered.
+func (d *addressBook) rotateSupervisorAddresses() {
+	for index, supervisor := range d.network.ListSupervisors() {
+		addresses, link := d.supervisorAddresses[index], d.transport.GetLink(supervisor.ID)
+		current := slices.Index(addresses, supervisor.Address)
+		hasFailed := link.LastSent > max(link.LastReceived, d.rotatedAt[index]) && (link.LastReceived == 0 || link.FailureCount > 0)
+		if current >= 0 && hasFailed {
+			d.network.SetSupervisorAddress(index, addresses[(current+1)%len(addresses)])
+			d.rotatedAt[index] = d.loop.Now()
+		}
 	}
 }
 

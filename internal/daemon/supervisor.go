@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/eventloop"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
+	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -29,13 +30,15 @@ const verifierThreadCount = 2
 // SupervisorOptions configure a Supervisor.
 type SupervisorOptions struct {
 	Network *ring.Network
+	// Resolver, if set, keeps the addresses of the other supervisors current.
+	Resolver *netfile.Resolved
 	// DataDirectory holds the key. The rest of its content can be relearned from the peers.
 	DataDirectory string
 	// Socket is closed with the daemon. If it is nil, the daemon binds ListenAddress.
 	Socket eventloop.Socket
 	// Streams replace TCP for a daemon with a Socket, and are closed with it. They may be zero.
 	Streams StreamOptions
-	// ListenAddress defaults to the supervisor's address if that is on loopback, and else to its
+	// ListenAddress defaults to the supervisor's address if the file gives that as loopback, and else to its
 	// port on all interfaces.
 	ListenAddress string
 	Clock         eventloop.Clock
@@ -77,15 +80,17 @@ func StartSupervisor(options SupervisorOptions) (*Supervisor, error) {
 }
 
 func (s *Supervisor) start(options SupervisorOptions) error {
-	updates := newUpdateFile(options.DataDirectory, options.Network, s.logger)
+	updates, hostsChanged := newUpdateFile(options.DataDirectory, options.Network, s.logger), newSignal()
 	network := loadNetwork(updates)
-	contact, keyPath := network.Supervisor, filepath.Join(options.DataDirectory, SupervisorKeyFileName)
+	keyPath := filepath.Join(options.DataDirectory, SupervisorKeyFileName)
 	key, err := keyfile.Load(keyPath)
 	if err != nil {
 		return err
 	}
-	if key.ID() != contact.ID {
-		err := fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s at revision %d", keyPath, key.ID(), contact.ID, network.Revision)
+	index := network.FindSupervisor(key.ID())
+	if index < 0 {
+		err := fmt.Errorf("%s holds key %s, but supervisor.key in the network file is %s at revision %d, and no extra supervisor has it",
+			keyPath, key.ID(), network.Supervisor.ID, network.Revision)
 		if network.Revision > options.Network.Revision {
 			return fmt.Errorf("%w, which peers have spread; start with that key, or run the three steps of \"pollen network replace-key\"", err)
 		}
@@ -95,7 +100,16 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 		return err
 	}
 	s.isBusy = true
-	if err := s.openLoop(options.Socket, cmp.Or(options.ListenAddress, selectBindAddress(contact.Address)), "", options.Clock); err != nil {
+	var resolver Resolver
+	address := selectBindAddress(network.GetSupervisor(index).Address)
+	if options.Resolver != nil {
+		resolver = options.Resolver
+		// A machine may resolve its own public name to a loopback address, or not at all.
+		if port := options.Resolver.FindNamedPort(key.ID()); port != 0 {
+			address = fmt.Sprint(":", port)
+		}
+	}
+	if err := s.openLoop(options.Socket, cmp.Or(options.ListenAddress, address), "", options.Clock); err != nil {
 		return err
 	}
 	if err := s.openStore(options.DataDirectory, options.Network.ID, s.loop.Post); err != nil {
@@ -103,8 +117,11 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	}
 	s.state, err = coordinator.New(coordinator.Options{
 		Env: s.loop, Streams: s.openStreams(options.Streams, true), Network: network, Key: key, Store: s.store,
-		UploadLimit: options.UploadLimit, Offload: s.loop.NewOffload(verifierThreadCount), OnNetworkUpdate: updates.changed.notify,
-		OpenProbeSocket: s.newProbeSocketOpener(),
+		UploadLimit: options.UploadLimit, Offload: s.loop.NewOffload(verifierThreadCount), OpenProbeSocket: s.newProbeSocketOpener(),
+		OnNetworkUpdate: func() {
+			updates.changed.notify()
+			hostsChanged.notify()
+		},
 	})
 	if err != nil {
 		return err
@@ -114,6 +131,8 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 	}
 	s.run(s.state.Receive)
 	updates.maintain(s.host, network)
+	addresses := &addressBook{host: s.host, network: network, transport: s.state.Transport, addBootstrapPeers: func([]ring.Contact) {}}
+	addresses.followHostNames(resolver, hostsChanged)
 	return nil
 }
 

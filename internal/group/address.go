@@ -17,7 +17,7 @@ func (m *membership) findMovedMembers() {
 		return
 	}
 	// A member that has not moved hears from all that have. If there is none, the supervisor knows them.
-	source := m.network.Supervisor
+	source := m.network.PickSupervisor(m.env.Random())
 	if heard := m.listHeardSince(m.config, m.env.Now()-m.timing.heartbeat).Without(m.slot); heard != 0 && m.env.Random().IntN(4) != 0 {
 		source = m.config.Contact(m.pickSlot(heard))
 	}

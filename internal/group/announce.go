@@ -60,12 +60,19 @@ func (m *membership) isFirstAnnouncer() bool {
 	return (m.slot+int(m.hash[0]))%m.config.Size() < firstAnnouncerCount
 }
 
-func (m *membership) announce() {
+func (m *membership) announce() { m.announceTo(m.network.RankSigners(m.config.Prefix)) }
+
+// announceTo tries supervisors in turn. If the one that answers does not sign the group's lists, it names the one that does.
+func (m *membership) announceTo(supervisors []ring.Contact) {
+	if len(supervisors) == 0 || m.state.Has(lifecycle.Stopped) {
+		return
+	}
 	announcement := &message.Announcement{Proof: m.proof, ListNumber: getListNumber(m.findList())}
 	announcement.RecordCount, announcement.ByteCount = m.store.Usage(m.config.Prefix)
 	options := rpc.CallOptions{Timeout: 2 * time.Second}
-	rpc.Call(m.transport, m.network.Supervisor, announcement, options, func(assignment *message.Assignment, err error) {
+	rpc.Call(m.transport, supervisors[0], announcement, options, func(assignment *message.Assignment, err error) {
 		if err != nil || m.state.Has(lifecycle.Stopped) {
+			m.announceTo(supervisors[1:])
 			return
 		}
 		wasNeeded := m.needsCountersignature(m.network)
@@ -73,6 +80,9 @@ func (m *membership) announce() {
 		if wasNeeded && !m.needsCountersignature(m.network) {
 			m.sendToMembers([]*ring.Config{m.config}, &message.Update{Tag: m.tag, Countersignature: &m.proof.Signature})
 		}
+		m.announceTo(slices.DeleteFunc(supervisors[1:], func(next ring.Contact) bool {
+			return assignment.Signer == nil || next.ID != *assignment.Signer
+		}))
 	})
 }
 
@@ -82,7 +92,7 @@ func (g *Manager) handleAssignment(request *rpc.Request, assignment *message.Ass
 		return
 	}
 	g.acceptCountersigned(assignment.Proof)
-	if request.From != g.network.Supervisor.ID || !g.deferList(assignment.List) {
+	if !g.network.IsSupervisor(request.From) || !g.deferList(assignment.List) {
 		g.acceptList(assignment.List)
 	}
 	request.Reply(&message.Ack{})

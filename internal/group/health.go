@@ -12,11 +12,13 @@ import (
 // votes do not count, because a quorum of them decides nothing.
 func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe) {
 	reply := &message.VoteProbeReply{UnixMilliseconds: uint64(max(0, g.env.WallTime().UnixMilli())), IsResigning: g.IsResigning()}
+	supervisorIndex := g.network.FindSupervisor(request.From)
+	reply.UsesOtherSupervisors = supervisorIndex >= 0 && g.skipsSupervisor != nil && g.skipsSupervisor(supervisorIndex)
 	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
 	for _, m := range g.memberships {
-		if request.From == g.network.Supervisor.ID && m.isFenced() {
+		if supervisorIndex >= 0 && m.isFenced() {
 			// The probe itself grants nothing, because it can be of any age.
-			g.requestSupervisorLease()
+			g.requestSupervisorLease(supervisorIndex)
 		}
 		if found && !selected.IsPartial && m.config == selected.Config {
 			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed

@@ -112,7 +112,7 @@ func (m *membership) fetchList() {
 
 func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.ListRequest) {
 	reply := &message.ListReply{}
-	if m := g.findMembership(listRequest.Tag); m != nil && (m.config.FindSlot(request.From) >= 0 || request.From == g.network.Supervisor.ID) {
+	if m := g.findMembership(listRequest.Tag); m != nil && (m.config.FindSlot(request.From) >= 0 || g.network.IsSupervisor(request.From)) {
 		reply.List = m.findList()
 	}
 	request.Reply(reply)

@@ -46,7 +46,7 @@ func (m *membership) deriveOrdererChange() *ring.Config {
 }
 
 func (g *Manager) handleOrdererOffer(request *rpc.Request, offer *message.OrdererOffer) {
-	if m := g.findMembership(offer.Tag); m != nil && request.From == g.network.Supervisor.ID {
+	if m := g.findMembership(offer.Tag); m != nil && g.network.IsSupervisor(request.From) {
 		m.offer = ordererOffer{offer.Store, m.env.Now()}
 		m.scheduleTick(m.timing.debounce)
 	}

@@ -10,6 +10,7 @@ import (
 // signatureCheck caches the result of Proof.HasCurrentSignature.
 type signatureCheck struct {
 	proof         *ring.Proof
+	revision      uint64
 	supervisorKey identity.ID
 	isCurrent     bool
 }
@@ -21,8 +22,8 @@ func (v *view) needsCountersignature(network *ring.Network) bool {
 
 // hasOldSignature reports whether the proof of v depends on a replaced supervisor key.
 func (v *view) hasOldSignature(network *ring.Network) bool {
-	if check := &v.signatureCheck; check.proof != v.proof || check.supervisorKey != network.Supervisor.ID {
-		*check = signatureCheck{v.proof, network.Supervisor.ID, v.proof.HasCurrentSignature(network)}
+	if check := &v.signatureCheck; check.proof != v.proof || check.revision != network.Revision || check.supervisorKey != network.Supervisor.ID {
+		*check = signatureCheck{v.proof, network.Revision, network.Supervisor.ID, v.proof.HasCurrentSignature(network)}
 	}
 	return !v.signatureCheck.isCurrent
 }

@@ -19,10 +19,10 @@ func requireAdmission[M message.Message](g *Manager, handler func(*rpc.Request, 
 	}
 }
 
-// isKnownSender reports whether id is the supervisor, or a member of a configuration that the peer holds, waits for or copies.
+// isKnownSender reports whether id is a supervisor, or a member of a configuration that the peer holds, waits for or copies.
 func (g *Manager) isKnownSender(id identity.ID) bool {
 	hasSender := func(v *view) bool { return v.config.FindSlot(id) >= 0 }
-	return id == g.network.Supervisor.ID ||
+	return g.network.IsSupervisor(id) ||
 		slices.ContainsFunc(g.memberships, func(m *membership) bool {
 			return hasSender(m.view) || slices.ContainsFunc(m.predecessors, hasSender) || slices.ContainsFunc(m.listRelatedViews(), hasSender)
 		}) ||

@@ -18,6 +18,7 @@ import (
 type leaseRenewal struct {
 	// leaseDueSince is zero while the lease needs no renewal.
 	leaseDueSince, leaseRequestedAt time.Duration
+	leaseRequestCount               int
 	// isCutOff is set while the member suspects so many others that the rest could grant it no lease.
 	isCutOff bool
 }
@@ -37,7 +38,8 @@ func (m *membership) renewWriteLease() {
 	if !isDue || !m.tryStartInterval(&m.leaseRequestedAt, interval) {
 		return
 	}
-	m.manager.requestSupervisorLease()
+	m.manager.requestSupervisorLease(m.slot + m.leaseRequestCount)
+	m.leaseRequestCount++
 	// The supervisor's grant spares a group that starts as a whole one request for each pair of members.
 	delay := m.timing.overdue
 	if m.isFenced() && m.state.Has(lifecycle.Joined) && len(m.predecessors) > 0 {
@@ -71,12 +73,15 @@ func (s *services) isUsableGrant(reply *message.WriteLeaseReply) bool {
 	return reply.IsGranted && s.network.Resets.Contains(reply.LastReset)
 }
 
-func (g *Manager) requestSupervisorLease() {
+// requestSupervisorLease asks the supervisor with index, and the next one in case that is down.
+func (g *Manager) requestSupervisorLease(index int) {
 	if !g.tryStartInterval(&g.leaseRequestedAt, g.timing.debounce) {
 		return
 	}
 	acceptReply := g.StartLeaseRequest()
-	g.callForLease(g.network.Supervisor, keyspace.Prefix{}, callTimeout, acceptReply)
+	for offset := range min(2, g.network.CountSupervisors()) {
+		g.callForLease(g.network.GetSupervisor(index+offset), keyspace.Prefix{}, callTimeout, acceptReply)
+	}
 }
 
 func (s *services) callForLease(

@@ -34,11 +34,13 @@ type VoteProbeReply struct {
 	VotesPartially bool
 	// IsResigning reports that the peer asks to be replaced, and holds no lease.
 	IsResigning bool
+	// UsesOtherSupervisors reports that the peer knows the sender as a supervisor, but is in none of its shards.
+	UsesOtherSupervisors bool
 }
 
 // Code implements wire.Value.
 func (m *VoteProbeReply) Code(c *wire.Codec) {
-	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled, &m.VotesPartially, &m.IsResigning)
+	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled, &m.VotesPartially, &m.IsResigning, &m.UsesOtherSupervisors)
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
 }

@@ -5,6 +5,7 @@ import (
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/capabilities"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -55,12 +56,15 @@ type Assignment struct {
 	Proof *ring.Proof
 	// List may be nil.
 	List *ring.CandidateList
+	// Signer, in a reply, is another supervisor that signs the lists of the range, or nil.
+	Signer *identity.ID
 }
 
 // Code implements wire.Value.
 func (m *Assignment) Code(c *wire.Codec) {
 	wire.Ref(c, &m.Proof)
 	wire.Optional(c, &m.List)
+	wire.Optional(c, &m.Signer)
 }
 
 // PuzzleRequest starts a registration or renewal. The reply is a PuzzleReply.
@@ -86,6 +90,8 @@ type PuzzleReply struct {
 	Missing *ring.Ref
 	// WriteLease holds for all ranges, so a registered peer needs no WriteLeaseRequest.
 	WriteLease WriteLeaseReply
+	// Source is the address of the request, which selects the shard of the peer.
+	Source netip.AddrPort
 }
 
 // Code implements wire.Value.
@@ -94,6 +100,7 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
 	m.WriteLease.Code(c)
+	c.Address(&m.Source)
 }
 
 // Registration starts or renews the sender's lease. The reply is a RegistrationReply.

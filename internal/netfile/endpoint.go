@@ -19,20 +19,27 @@ type endpoint struct {
 	id   identity.ID
 	host string
 	port uint16
+	// isExtraSupervisor is unset for the first supervisor and the bootstrap peers.
+	isExtraSupervisor bool
 }
 
-// Endpoints are the hosts of a network file or of an update, the supervisor first.
+// Endpoints are the hosts of a network file or of an update, the supervisors first.
 type Endpoints []endpoint
 
 // ListEndpoints returns the hosts in update.
 func ListEndpoints(update *ring.NetworkUpdate) (Endpoints, error) {
 	var v validator
-	endpoints := parseEndpoints(&v, update.SupervisorAddress, update.Bootstrap)
+	endpoints := parseEndpoints(&v, update.SupervisorAddress, update.ListExtraSupervisors(), update.Bootstrap)
 	return endpoints, v.err
 }
 
-func parseEndpoints(v *validator, supervisorAddress string, bootstrap []string) Endpoints {
+func parseEndpoints(v *validator, supervisorAddress string, extra []ring.ListedSupervisor, bootstrap []string) Endpoints {
 	endpoints := Endpoints{parseField(v, "supervisor.address", supervisorAddress, parseAddress)}
+	for _, listed := range extra {
+		parsed := parseField(v, "extra_supervisors.address", listed.Address, parseAddress)
+		parsed.id, parsed.isExtraSupervisor = listed.Key, true
+		endpoints = append(endpoints, parsed)
+	}
 	for _, entry := range bootstrap {
 		endpoints = append(endpoints, parseField(v, "bootstrap", entry, parseEndpoint))
 	}

@@ -4,10 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/ring"
 )
 
 func TestOnlyAHostNameOtherThanLocalhostIsASupervisorName(t *testing.T) {
 	for host, isName := range map[string]bool{"supervisor.example.org": true, "LocalHost": false, "127.0.1.1": false, "::1": false} {
-		require.Equal(t, isName, (&Resolved{endpoints: Endpoints{{host: host}}}).HasSupervisorName(), host)
+		resolved := &Resolved{new(ring.Network), Endpoints{{host: host, port: 7400}}}
+		require.Equal(t, isName, resolved.FindNamedPort(identity.ID{}) == 7400, host)
 	}
 }

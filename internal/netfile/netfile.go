@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -21,17 +22,18 @@ const (
 
 // File is the content of a network file. Its host names are not resolved.
 type File struct {
-	Version      int        `toml:"version" comment:"A Pollen network. This file is public: give it to every peer and client."`
-	ID           string     `toml:"id"`
-	GroupSize    int        `toml:"group_size" comment:"Genesis parameters. They must be the same in every copy."`
-	GenesisPeers int        `toml:"genesis_peers"`
-	GenesisDepth int        `toml:"genesis_depth"`
-	MinGroupSize *int       `toml:"min_group_size,omitempty"`
-	Bootstrap    []string   `toml:"bootstrap,multiline" comment:"Peers that a new client asks first, as \"host:port\" or \"id@host:port\"."`
-	Supervisor   Supervisor `toml:"supervisor"`
-	Timing       Timing     `toml:"timing"`
-	Root         *Root      `toml:"root,omitempty" comment:"Signs bootstrap and [supervisor]. After you edit those, run \"pollen network update\"."`
-	Resets       *Resets    `toml:"resets,omitempty" comment:"Signed by \"pollen ring reset\". Never edit or remove this table."`
+	Version          int               `toml:"version" comment:"A Pollen network. This file is public: give it to every peer and client."`
+	ID               string            `toml:"id"`
+	GroupSize        int               `toml:"group_size" comment:"Genesis parameters. They must be the same in every copy."`
+	GenesisPeers     int               `toml:"genesis_peers"`
+	GenesisDepth     int               `toml:"genesis_depth"`
+	MinGroupSize     *int              `toml:"min_group_size,omitempty"`
+	Bootstrap        []string          `toml:"bootstrap,multiline" comment:"Peers that a new client asks first, as \"host:port\" or \"id@host:port\"."`
+	Supervisor       Supervisor        `toml:"supervisor"`
+	ExtraSupervisors []ExtraSupervisor `toml:"extra_supervisors,omitempty"`
+	Timing           Timing            `toml:"timing"`
+	Root             *Root             `toml:"root,omitempty" comment:"Signs bootstrap and the supervisors. After you edit those, run \"pollen network update\"."`
+	Resets           *Resets           `toml:"resets,omitempty" comment:"Signed by \"pollen ring reset\". Never edit or remove this table."`
 }
 
 // Supervisor is the [supervisor] table.
@@ -39,6 +41,12 @@ type Supervisor struct {
 	Address      string   `toml:"address"`
 	Key          string   `toml:"key"`
 	PreviousKeys []string `toml:"previous_keys,omitempty"`
+}
+
+// ExtraSupervisor is an [[extra_supervisors]] table.
+type ExtraSupervisor struct {
+	Address string `toml:"address"`
+	Key     string `toml:"key"`
 }
 
 // Save writes network to path, replacing any file there.
@@ -83,6 +91,9 @@ func Describe(network *ring.Network) *File {
 	}
 	for _, key := range network.PreviousSupervisorKeys {
 		file.Supervisor.PreviousKeys = append(file.Supervisor.PreviousKeys, key.String())
+	}
+	for _, contact := range network.ExtraSupervisors {
+		file.ExtraSupervisors = append(file.ExtraSupervisors, ExtraSupervisor{contact.Address.String(), contact.ID.String()})
 	}
 	for _, contact := range network.Bootstrap {
 		file.Bootstrap = append(file.Bootstrap, FormatContact(contact))
@@ -149,10 +160,28 @@ func (f *File) convert() (*ring.Network, Endpoints, error) {
 		network.PreviousSupervisorKeys = append(network.PreviousSupervisorKeys, parseField(&v, "supervisor.previous_keys", key, identity.ParseID))
 	}
 	network.Supervisor.ID = parseField(&v, "supervisor.key", f.Supervisor.Key, identity.ParseID)
-	endpoints := parseEndpoints(&v, f.Supervisor.Address, f.Bootstrap)
+	extra := f.convertExtraSupervisors(&v, network)
+	endpoints := parseEndpoints(&v, f.Supervisor.Address, extra, f.Bootstrap)
 	f.convertRoot(&v, network)
 	f.convertResets(&v, network)
 	return network, endpoints, v.err
+}
+
+// convertExtraSupervisors adds the keys to network, which has that of the first supervisor.
+func (f *File) convertExtraSupervisors(v *validator, network *ring.Network) (listed []ring.ListedSupervisor) {
+	v.checkRange("number of supervisors", 1+len(f.ExtraSupervisors), 1, ring.MaxSupervisors)
+	addresses := []string{f.Supervisor.Address}
+	for _, extra := range f.ExtraSupervisors[:min(len(f.ExtraSupervisors), ring.MaxSupervisors-1)] {
+		key := parseField(v, "extra_supervisors.key", extra.Key, identity.ParseID)
+		if network.IsSupervisor(key) || slices.Contains(addresses, extra.Address) {
+			err := fmt.Errorf("extra_supervisors: key %.80q or address %.80q is that of another supervisor", extra.Key, extra.Address)
+			v.err = errors.Join(v.err, err)
+		}
+		addresses = append(addresses, extra.Address)
+		network.ExtraSupervisors = append(network.ExtraSupervisors, ring.Contact{ID: key})
+		listed = append(listed, ring.ListedSupervisor{Key: key, Address: extra.Address})
+	}
+	return listed
 }
 
 func parseNetworkID(text string) (id [32]byte, err error) {

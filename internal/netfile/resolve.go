@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -31,19 +32,39 @@ type Resolved struct {
 // Hosts holds all addresses of the hosts in a network file.
 type Hosts struct {
 	Supervisor []netip.AddrPort
-	Bootstrap  []ring.Contact
+	// ExtraSupervisors holds the addresses by key.
+	ExtraSupervisors map[identity.ID][]netip.AddrPort
+	Bootstrap        []ring.Contact
+}
+
+// ListSupervisorAddresses returns the addresses of the supervisor with index in network.
+func (h Hosts) ListSupervisorAddresses(network *ring.Network, index int) []netip.AddrPort {
+	if index == 0 {
+		return h.Supervisor
+	}
+	return h.ExtraSupervisors[network.GetSupervisor(index).ID]
+}
+
+// SetAddresses gives each host of network its first address in h, or none.
+func (h Hosts) SetAddresses(network *ring.Network) {
+	for index := range network.CountSupervisors() {
+		network.SetSupervisorAddress(index, cmp.Or(h.ListSupervisorAddresses(network, index)...))
+	}
+	network.Bootstrap = h.Bootstrap
 }
 
 // Network returns the parameters, which the caller must not modify.
 func (r *Resolved) Network() *ring.Network { return r.network }
 
-// GetSupervisorPort returns the port of the supervisor, also if its name did not resolve.
-func (r *Resolved) GetSupervisorPort() uint16 { return r.endpoints[0].port }
-
-// HasSupervisorName reports whether the file gives the supervisor by a host name other than localhost.
-func (r *Resolved) HasSupervisorName() bool {
-	_, err := netip.ParseAddr(r.endpoints[0].host)
-	return err != nil && !strings.EqualFold(r.endpoints[0].host, "localhost")
+// FindNamedPort returns the port of the supervisor with key if the file gives it by a host name other than localhost,
+// whether that has resolved or not. Otherwise it returns zero.
+func (r *Resolved) FindNamedPort(key identity.ID) uint16 {
+	e := r.endpoints[max(0, r.network.FindSupervisor(key))]
+	_, err := netip.ParseAddr(e.host)
+	if err == nil || strings.EqualFold(e.host, "localhost") {
+		return 0
+	}
+	return e.port
 }
 
 // Resolve returns the network of f. A host name that does not resolve is logged to the default
@@ -58,7 +79,7 @@ func (f *File) Resolve() (*Resolved, error) {
 	if err != nil {
 		slog.Warn("host in the network file does not resolve", "error", err)
 	}
-	network.Supervisor.Address, network.Bootstrap = cmp.Or(hosts.Supervisor...), hosts.Bootstrap
+	hosts.SetAddresses(network)
 	return resolved, nil
 }
 
@@ -77,8 +98,12 @@ func (endpoints Endpoints) ResolveHosts(ctx context.Context) (Hosts, error) {
 		resolutions.Go(func() { addresses[index], errs[index] = e.resolveAddresses(ctx) })
 	}
 	resolutions.Wait()
-	hosts := Hosts{Supervisor: addresses[0]}
+	hosts := Hosts{Supervisor: addresses[0], ExtraSupervisors: map[identity.ID][]netip.AddrPort{}}
 	for index, e := range endpoints[1:] {
+		if e.isExtraSupervisor {
+			hosts.ExtraSupervisors[e.id] = addresses[1+index]
+			continue
+		}
 		for _, address := range addresses[1+index] {
 			hosts.Bootstrap = append(hosts.Bootstrap, ring.Contact{ID: e.id, Address: address})
 		}

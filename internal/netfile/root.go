@@ -28,7 +28,7 @@ func (f *File) SetRootKey(rootKey identity.ID, supervisorKey *identity.Key) erro
 	if supervisorKey == nil {
 		return nil
 	}
-	if supervisorKey.ID() != network.Supervisor.ID {
+	if !network.IsSupervisor(supervisorKey.ID()) {
 		return fmt.Errorf("the supervisor's key is %s, but supervisor.key in the network file is %s", supervisorKey.ID(), network.Supervisor.ID)
 	}
 	endorsement := ring.EndorseRootKey(network.ID, supervisorKey, rootKey)
@@ -71,6 +71,11 @@ func (f *File) buildUpdate(v *validator, network *ring.Network) *ring.NetworkUpd
 		SupervisorKey: network.Supervisor.ID, PreviousSupervisorKeys: network.PreviousSupervisorKeys,
 		SupervisorAddress: f.Supervisor.Address, Bootstrap: f.Bootstrap,
 	}
+	var extra []ring.ListedSupervisor
+	for index, contact := range network.ExtraSupervisors {
+		extra = append(extra, ring.ListedSupervisor{Key: contact.ID, Address: f.ExtraSupervisors[index].Address})
+	}
+	update.SetExtraSupervisors(extra)
 	if f.Root.Endorsement != "" {
 		update.Endorsement = new(parseField(v, "root.endorsement", f.Root.Endorsement, parseSignature))
 	}

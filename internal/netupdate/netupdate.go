@@ -123,12 +123,12 @@ func (s *Service) checkBootstrapPeer() {
 	s.nextBootstrapCheckAt = s.env.Now() + s.getBootstrapCheckInterval()
 	retrySoon := func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 }
 	if len(s.network.Bootstrap) == 0 {
-		s.compareRevisions(s.network.Supervisor, retrySoon)
+		s.compareRevisions(s.network.PickSupervisor(s.env.Random()), retrySoon)
 		return
 	}
 	s.compareRevisions(s.takeBootstrapPeer(), func() {
 		retrySoon()
-		s.compareRevisions(s.network.Supervisor, func() {})
+		s.compareRevisions(s.network.PickSupervisor(s.env.Random()), func() {})
 	})
 }
 
@@ -147,7 +147,7 @@ func (s *Service) takeBootstrapPeer() ring.Contact {
 
 func (s *Service) extendCheck(peer ring.Contact) {
 	// Peers spare the supervisor, whose load would grow with the network.
-	isSpared := !s.isClient() && peer.ID == s.network.Supervisor.ID
+	isSpared := !s.isClient() && s.network.IsSupervisor(peer.ID)
 	if isSpared || peer.ID == s.Self() || slices.Contains(s.checkedPeers, peer.ID) {
 		return
 	}
@@ -176,7 +176,7 @@ func (s *Service) compareWithSample(count int) {
 
 // compareRevisions first discovers an unknown ID, and that of the supervisor, whose key may have been replaced.
 func (s *Service) compareRevisions(peer ring.Contact, onFailure func()) {
-	if peer.ID != s.network.Supervisor.ID && peer.ID != (identity.ID{}) {
+	if !s.network.IsSupervisor(peer.ID) && peer.ID != (identity.ID{}) {
 		s.sendRevision(peer, onFailure)
 		return
 	}

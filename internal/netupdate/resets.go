@@ -36,10 +36,12 @@ func (s *Service) NoteResetCount(sender ring.Contact, count int) {
 	}
 }
 
-// CheckAtStart asks the supervisor, a bootstrap peer and a few of candidates for a newer list. Members that restart
+// CheckAtStart asks up to three supervisors, a bootstrap peer and a few of candidates for a newer list. Members that restart
 // together vote only after the grace period of their catch-up, which leaves time for the answers.
 func (s *Service) CheckAtStart(candidates []ring.Contact) {
-	s.compareRevisions(s.network.Supervisor, func() {})
+	for offset := range s.network.GetShardSize() {
+		s.compareRevisions(s.network.GetSupervisor(s.bootstrapCursor+offset), func() {})
+	}
 	for _, contact := range candidates[:min(len(candidates), checkSize)] {
 		s.compareRevisions(contact, func() {})
 	}

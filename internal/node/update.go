@@ -18,7 +18,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 		if n.Groups != nil {
 			n.Groups.ApplyResets()
 			n.Groups.DropRevokedLists()
-			n.enrollment.RetryRecentFailure()
+			n.enrollment.ApplyUpdate()
 		}
 		options.OnNetworkUpdate()
 	}}
@@ -27,7 +27,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 		updateOptions.SampleContacts = func(count int) []ring.Contact {
 			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count), n.Groups.SampleCandidates(count))
 			if len(n.Router.Routes()) == 0 {
-				contacts = append(contacts, options.Network.Supervisor)
+				contacts = append(contacts, options.Network.ListSupervisors()...)
 			}
 			options.Env.Random().Shuffle(len(contacts), func(i, j int) { contacts[i], contacts[j] = contacts[j], contacts[i] })
 			return contacts[:min(count, len(contacts))]

@@ -1,10 +1,12 @@
-// Package registration keeps a peer registered with the supervisor, so that it can be sampled for slots.
+// Package registration keeps a peer registered with the supervisors of its shard, so that it can be sampled for slots.
 // Reads and writes do not depend on it.
 package registration
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/admission"
@@ -71,34 +73,66 @@ type Client struct {
 	network   *ring.Network
 	options   Options
 
-	// cancelStep cancels the one timer or call that is pending.
-	cancelStep env.Cancel
-	retryDelay time.Duration
-	isPaused   bool
-	// unansweredAt is when the latest puzzle request failed, or zero if it was answered.
-	unansweredAt time.Duration
-	// lastErr is the cause of the latest of failureCount consecutive failures, and loggedErr that of the latest warning.
+	// sessions has one entry for each index that a supervisor has had.
+	sessions []*session
+	isPaused bool
+	// lastErr is the cause of the latest failure, and loggedErr that of the latest warning.
 	lastErr, loggedErr error
-	failureCount       int
-
-	// puzzleIssuedAt identifies the latest registration that was sent.
-	puzzleIssuedAt uint64
-
-	expiresAt time.Duration
-	source    netip.AddrPort
-	seedPeers []ring.Contact
+	// latestSource is the address at which a supervisor has last seen the peer. Until one has, the peer guesses its shard
+	// anew after each of guessCount failures.
+	latestSource netip.AddrPort
+	guessCount   uint64
+	seedPeers    []ring.Contact
 }
 
 // New starts a Client.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Client {
-	c := &Client{env: e, transport: t, network: network, options: options, retryDelay: firstRetryDelay, lastErr: errPending}
+	c := &Client{env: e, transport: t, network: network, options: options, lastErr: errPending}
 	rpc.Handle(mux, c.handleChallenge)
-	c.scheduleAttempt(0)
+	c.addSessions(func() time.Duration { return 0 })
 	return c
 }
 
-// IsRegistered reports whether the peer holds a lease.
-func (c *Client) IsRegistered() bool { return c.env.Now() < c.expiresAt }
+// addSessions starts a session for each supervisor that has none, after the result of getDelay.
+func (c *Client) addSessions(getDelay func() time.Duration) {
+	for len(c.sessions) < c.network.CountSupervisors() {
+		s := &session{Client: c, index: len(c.sessions), retryDelay: firstRetryDelay}
+		c.sessions = append(c.sessions, s)
+		if !c.isPaused {
+			s.scheduleAttempt(getDelay())
+		}
+	}
+}
+
+// selectShard returns the shard of source, or a guess if that is not valid.
+func (c *Client) selectShard(source netip.AddrPort) ring.Shard {
+	if source.IsValid() {
+		return c.network.SelectShard(admission.GetShardKey(source.Addr()))
+	}
+	contact, _ := c.options.Contact()
+	return c.network.SelectShard(binary.BigEndian.Uint64(contact.ID[:]) + c.guessCount)
+}
+
+// wakeSessions starts the idle sessions that have become needed. Two supervisors that see the peer in each other's shards
+// must not cause a loop.
+func (c *Client) wakeSessions() {
+	for _, s := range c.sessions {
+		if s.isIdle && s.isNeeded() && !env.IsRecent(s.requestedAt, c.env.Now(), c.network.Timing.Lease/renewalRetriesPerLease) {
+			s.isIdle = false
+			s.scheduleAttempt(0)
+		}
+	}
+}
+
+// SkipsSupervisor reports whether the peer knows that the supervisor with index is not in its shard.
+func (c *Client) SkipsSupervisor(index int) bool {
+	return c.latestSource.IsValid() && !c.selectShard(c.latestSource).Has(index)
+}
+
+// IsRegistered reports whether the peer holds a lease of any supervisor.
+func (c *Client) IsRegistered() bool {
+	return slices.ContainsFunc(c.sessions, func(s *session) bool { return c.env.Now() < s.expiresAt })
+}
 
 // GetError returns why the peer holds no lease, or nil if it holds one or is paused.
 func (c *Client) GetError() error {
@@ -113,18 +147,24 @@ func (c *Client) SeedPeers() []ring.Contact { return c.seedPeers }
 
 // Refresh registers again soon, because the contact has changed.
 func (c *Client) Refresh() {
-	if !c.isPaused {
-		c.retryDelay = firstRetryDelay
-		c.scheduleAttempt(refreshDelay)
+	for _, s := range c.sessions {
+		if !c.isPaused {
+			s.refresh()
+		}
 	}
 }
 
-// RetryRecentFailure repeats an attempt that has just failed, because the supervisor has changed.
-// Other peers keep their schedule, so that an update does not make all of them register at once.
-func (c *Client) RetryRecentFailure() {
-	if env.IsRecent(c.unansweredAt, c.env.Now(), callTimeout) {
-		c.Refresh()
+// ApplyUpdate follows a change of the supervisors. It repeats at once only the attempts that have just failed, so that an
+// update does not make all peers register together.
+func (c *Client) ApplyUpdate() {
+	for _, s := range c.sessions {
+		if !c.isPaused && env.IsRecent(s.unansweredAt, c.env.Now(), callTimeout) {
+			s.refresh()
+		}
 	}
+	c.addSessions(func() time.Duration {
+		return time.Duration(c.env.Random().Int64N(int64(c.network.Timing.Lease / renewalsPerLease)))
+	})
 }
 
 // SetPaused ends the registration, or starts it again.
@@ -141,132 +181,31 @@ func (c *Client) SetPaused(isPaused bool) {
 
 // Leave ends the registration.
 func (c *Client) Leave() {
-	c.cancelStep.Stop()
-	c.isPaused, c.expiresAt = true, 0
-	if c.puzzleIssuedAt != 0 {
-		c.transport.Send(c.network.Supervisor, &message.Deregistration{PuzzleIssuedAt: c.puzzleIssuedAt})
+	c.isPaused = true
+	for _, s := range c.sessions {
+		s.cancelStep.Stop()
+		s.expiresAt = 0
+		if s.puzzleIssuedAt != 0 && !s.isIdle {
+			c.transport.Send(s.getSupervisor(), &message.Deregistration{PuzzleIssuedAt: s.puzzleIssuedAt})
+		}
 	}
 }
 
 func (c *Client) isResigning() bool { return c.options.IsResigning != nil && c.options.IsResigning() }
 
-func (c *Client) scheduleAttempt(delay time.Duration) {
-	c.cancelStep.Stop()
-	c.cancelStep = c.env.After(delay, c.requestPuzzle)
-}
-
-func (c *Client) scheduleRetry(cause error) {
-	c.lastErr = cause
-	if c.failureCount++; c.failureCount >= warningFailureCount && !c.IsRegistered() && !errors.Is(cause, c.loggedErr) {
-		c.loggedErr = cause
-		c.env.Logger().Warn("the peer is not registered, and gets no new slots", "cause", cause, "supervisor_address", c.network.Supervisor.Address)
-	}
-	delay := min(c.retryDelay, c.network.Timing.Lease/renewalsPerLease)
-	c.retryDelay = 2 * delay
-	c.scheduleAttempt(env.AddJitter(c.env, delay))
-}
-
-func (c *Client) requestPuzzle() {
-	proofs := c.options.Proofs()
-	proofs = proofs[:min(len(proofs), message.MaxKnownRefs)]
-	contact, _ := c.options.Contact()
-	isProvisional := c.options.IsProvisional != nil && c.options.IsProvisional()
-	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || isProvisional || len(proofs) == 0}
-	for _, proof := range proofs {
-		request.Known = append(request.Known, proof.Config().Ref)
-	}
-	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
-	// Following a moved supervisor's probes would hide from it that most peers lack its address.
-	options := rpc.CallOptions{Timeout: callTimeout, Once: c.unansweredAt != 0, IsAddressFixed: true}
-	if request.NeedsSeedPeers {
-		options.ReplySize = puzzleReplySize
-	}
-	acceptLease := func(*message.WriteLeaseReply) {}
-	if c.options.StartLeaseRequest != nil {
-		acceptLease = c.options.StartLeaseRequest()
-	}
-	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, request, options, func(reply *message.PuzzleReply, err error) {
-		if err == nil {
-			acceptLease(&reply.WriteLease)
-			c.unansweredAt = 0
-			c.acceptPuzzle(reply, proofs)
-			return
-		}
-		c.unansweredAt = c.env.Now()
-		if c.scheduleRetry(errUnanswered); c.options.OnUnanswered != nil {
-			c.options.OnUnanswered()
-		}
-	})
-}
-
-func (c *Client) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof) {
-	if len(reply.SeedPeers) > 0 {
-		c.seedPeers = reply.SeedPeers
-	}
-	contact, isDetermined := c.options.Contact()
-	if !isDetermined {
-		c.scheduleRetry(errUndetermined)
-		return
-	}
-	if c.isResigning() {
-		c.scheduleRetry(errResigning)
-		return
-	}
-	registration := &message.Registration{Contact: contact, Puzzle: reply.Puzzle, Build: c.options.Build}
-	for _, proof := range proofs {
-		if reply.Missing != nil && proof.Config().Ref == *reply.Missing {
-			registration.Proof = proof
-		}
-	}
-	c.solvePuzzle(registration, 0, c.env.Now()+admission.PuzzleLifetime)
-}
-
-func (c *Client) solvePuzzle(registration *message.Registration, firstNonce uint64, deadline time.Duration) {
-	nonce, found := registration.Puzzle.Search(firstNonce, hashesPerSlice)
-	switch {
-	case found:
-		registration.Nonce = nonce
-		c.sendRegistration(registration)
-	case c.env.Now() > deadline:
-		c.scheduleRetry(errPuzzleTimeout)
-	default:
-		c.cancelStep = c.env.After(slicePause, func() { c.solvePuzzle(registration, firstNonce+hashesPerSlice, deadline) })
-	}
-}
-
-func (c *Client) sendRegistration(registration *message.Registration) {
-	c.puzzleIssuedAt = registration.Puzzle.IssuedAt
-	sentAt, lease := c.env.Now(), c.network.Timing.Lease
-	options := rpc.CallOptions{Timeout: callTimeout}
-	c.cancelStep = rpc.Call(c.transport, c.network.Supervisor, registration, options, func(reply *message.RegistrationReply, err error) {
-		if err != nil {
-			c.scheduleRetry(errUnanswered)
-			return
-		}
-		if !reply.Accepted {
-			c.scheduleRetry(errRefused)
-			return
-		}
-		if c.loggedErr != nil {
-			c.env.Logger().Info("the peer is registered")
-		}
-		c.lastErr, c.loggedErr, c.failureCount = errPending, nil, 0
-		c.expiresAt, c.source, c.retryDelay = sentAt+lease, reply.Source, lease/renewalRetriesPerLease
-		c.scheduleAttempt(env.AddJitter(c.env, lease/renewalsPerLease))
-	})
-}
-
 // handleChallenge fetches the token of the challenge directly from the supervisor.
 func (c *Client) handleChallenge(request *rpc.Request, _ *message.Challenge) {
-	if request.From != c.network.Supervisor.ID || c.isPaused || c.isResigning() {
+	index := c.network.FindSupervisor(request.From)
+	if index < 0 || index >= len(c.sessions) || c.isPaused || c.isResigning() {
 		return
 	}
-	rpc.Call(c.transport, c.network.Supervisor, &message.ChallengeTokenRequest{}, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.ChallengeToken, err error) {
+	s := c.sessions[index]
+	rpc.Call(c.transport, s.getSupervisor(), &message.ChallengeTokenRequest{}, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.ChallengeToken, err error) {
 		if err != nil {
 			return
 		}
 		request.Reply(&message.ChallengeReply{Token: reply.Token})
-		if !admission.IsSameAddress(reply.Observed.Addr(), c.source.Addr()) {
+		if !admission.IsSameAddress(reply.Observed.Addr(), s.source.Addr()) {
 			c.Refresh()
 		}
 	})

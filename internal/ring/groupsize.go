@@ -16,7 +16,8 @@ func IsPublicAddress(address netip.Addr) bool {
 // isPublic reports whether anyone may be able to join. That includes a supervisor whose name has not resolved.
 func (n *Network) isPublic() bool {
 	hasPublicAddress := func(contact Contact) bool { return IsPublicAddress(contact.Address.Addr()) }
-	return !n.Supervisor.IsReachable() || hasPublicAddress(n.Supervisor) || slices.ContainsFunc(n.Bootstrap, hasPublicAddress)
+	mayBePublic := func(contact Contact) bool { return !contact.IsReachable() || hasPublicAddress(contact) }
+	return slices.ContainsFunc(n.ListSupervisors(), mayBePublic) || slices.ContainsFunc(n.Bootstrap, hasPublicAddress)
 }
 
 // GetMinSuccessorSize returns the fewest slots of a successor of current. A partition looks like the departure of all

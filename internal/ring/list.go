@@ -60,7 +60,7 @@ func (l *CandidateList) Sign(networkID [32]byte, supervisorKey *identity.Key) {
 
 // Verify checks the supervisor's signature.
 func (l *CandidateList) Verify(network *Network) error {
-	if !network.verifySupervisor(listDomain, l.hash(network.ID), l.Signature) {
+	if !network.verifySupervisor(listDomain, l.Prefix, l.hash(network.ID), l.Signature) {
 		return fmt.Errorf("%w: invalid signature on candidate list %d of %s", ErrUnproven, l.Number, l.Prefix)
 	}
 	return nil

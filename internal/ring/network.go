@@ -22,13 +22,15 @@ const (
 // addresses change on the thread of the process that owns it.
 type Network struct {
 	ID [32]byte
-	// Supervisor is the current supervisor. Its ID is the key that signs lists and configurations.
+	// Supervisor is the first supervisor. Its ID is a key that signs lists and configurations.
 	Supervisor Contact
+	// ExtraSupervisors have the same rights. Copies of a Network share the slice, so it is replaced and never modified.
+	ExtraSupervisors []Contact
 	// PreviousSupervisorKeys stay valid for signatures while a key replacement is in progress.
 	PreviousSupervisorKeys []identity.ID
 	// Bootstrap lists the peers that a client without state asks first. An ID may be zero.
 	Bootstrap []Contact
-	// RootKey signs updates of the three fields above. It is zero in a file of version 1.
+	// RootKey signs updates of the four fields above. It is zero in a file of version 1.
 	RootKey identity.ID
 	// Revision increases with each update. Whatever was verified under an older one may be revoked.
 	Revision uint64
@@ -83,21 +85,6 @@ func (t Timing) GetWriteLease() time.Duration { return max(15*t.Heartbeat, 30*ti
 // GetFenceWait returns the time from the moment at which every supervisor has stored a reset until the write leases of
 // members that are gone have ended. It allows for clocks whose rates differ by a tenth. See spec/fence.pml.
 func (t Timing) GetFenceWait() time.Duration { return t.GetWriteLease() * 11 / 10 }
-
-// verifySupervisor reports whether a supervisor key signed hash in domain.
-func (n *Network) verifySupervisor(domain string, hash Hash, signature identity.Signature) bool {
-	return n.VerifySupervisorSignature(buildSignedMessage(domain, hash), signature)
-}
-
-// VerifySupervisorSignature reports whether the current or a previous supervisor key signed message.
-func (n *Network) VerifySupervisorSignature(message []byte, signature identity.Signature) bool {
-	isSigner := func(key identity.ID) bool { return key.Verify(message, signature) }
-	isValid := isSigner(n.Supervisor.ID) || slices.ContainsFunc(n.PreviousSupervisorKeys, isSigner)
-	if !isValid {
-		n.reportOutdated()
-	}
-	return isValid
-}
 
 func (n *Network) reportOutdated() {
 	if n.OnOutdated != nil {

@@ -132,7 +132,7 @@ func (o *OrderProof) Verify(network *Network, plan *Succession) error {
 	case len(orderers.named) > 0 && orderers.IncludesArbiter() != (o.Arbiter != nil):
 		return fmt.Errorf("%w: the predecessors of %s name another orderer", ErrUnproven, successor.Ref)
 	case o.Arbiter == nil:
-		if !network.verifySupervisor(o.buildDomain(), successor.Hash(), o.SupervisorSignature) {
+		if !network.verifySupervisor(o.buildDomain(), successor.Prefix, successor.Hash(), o.SupervisorSignature) {
 			return fmt.Errorf("%w: invalid supervisor signature on the order for %s", ErrUnproven, successor.Ref)
 		}
 		return nil

@@ -28,7 +28,7 @@ func (p *Permit) buildDomain() string { return permitDomain + string([]byte{byte
 
 // Verify checks that the supervisor has signed p for successor.
 func (p *Permit) Verify(network *Network, successor *Config) error {
-	if !network.verifySupervisor(p.buildDomain(), successor.Hash(), p.Signature) {
+	if !network.verifySupervisor(p.buildDomain(), successor.Prefix, successor.Hash(), p.Signature) {
 		return fmt.Errorf("%w: invalid supervisor signature on the permit for %s", ErrUnproven, successor.Ref)
 	}
 	return nil

@@ -94,7 +94,7 @@ func (p *Proof) Verify(network *Network) error {
 
 // VerifySignatures checks that the configuration of p was decided, even if a reset has replaced it since.
 func (p *Proof) VerifySignatures(network *Network) error {
-	if p.Base.NetworkID != network.ID || !network.verifySupervisor(countersignDomain, p.Base.Hash(), p.Signature) {
+	if p.Base.NetworkID != network.ID || !network.verifySupervisor(countersignDomain, p.Base.Prefix, p.Base.Hash(), p.Signature) {
 		return fmt.Errorf("%w: %s is not countersigned in this network", ErrUnproven, p.Base.Ref)
 	}
 	previous := p.Base

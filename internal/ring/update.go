@@ -3,9 +3,11 @@ package ring
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/wire"
 )
 
@@ -20,6 +22,9 @@ const (
 const (
 	updateDomain  = "pollen network update v1\x00"
 	rootKeyDomain = "pollen root key v1\x00"
+
+	// extraSupervisorsTag is a tag in NetworkUpdate.Extensions.
+	extraSupervisorsTag = 100
 )
 
 // NetworkUpdate is the part of a network file that can change, signed by the root key. It is
@@ -36,6 +41,37 @@ type NetworkUpdate struct {
 	Bootstrap         []string
 	Extensions        wire.Extensions
 	Signature         identity.Signature
+}
+
+// ListedSupervisor is a supervisor as a network file names it.
+type ListedSupervisor struct {
+	Key     identity.ID
+	Address string
+}
+
+// Code implements wire.Value.
+func (s *ListedSupervisor) Code(c *wire.Codec) {
+	s.Key.Code(c)
+	c.String(&s.Address, MaxEndpointLength)
+}
+
+func codeExtraSupervisors(supervisors *[]ListedSupervisor) wire.Func {
+	return func(c *wire.Codec) { wire.Slice(c, supervisors, MaxSupervisors-1) }
+}
+
+// ListExtraSupervisors returns the supervisors after the first.
+func (u *NetworkUpdate) ListExtraSupervisors() (supervisors []ListedSupervisor) {
+	if !u.Extensions.Get(extraSupervisorsTag, codeExtraSupervisors(&supervisors)) {
+		return nil
+	}
+	return supervisors
+}
+
+// SetExtraSupervisors adds supervisors to an update that has only the first, and is not signed yet.
+func (u *NetworkUpdate) SetExtraSupervisors(supervisors []ListedSupervisor) {
+	if len(supervisors) > 0 {
+		u.Extensions = u.Extensions.With(extraSupervisorsTag, codeExtraSupervisors(&supervisors))
+	}
 }
 
 // EndorseRootKey lets processes whose network file has no root key accept rootKey.
@@ -56,7 +92,7 @@ func (u *NetworkUpdate) Sign(networkID [32]byte, rootKey *identity.Key) {
 func (u *NetworkUpdate) Verify(network *Network) error {
 	isTrusted := u.RootKey == network.RootKey
 	if network.RootKey == (identity.ID{}) {
-		isTrusted = u.Endorsement != nil && network.verifySupervisor(rootKeyDomain, hashRootKey(network.ID, u.RootKey), *u.Endorsement)
+		isTrusted = u.Endorsement != nil && network.verifySupervisor(rootKeyDomain, keyspace.Prefix{}, hashRootKey(network.ID, u.RootKey), *u.Endorsement)
 	}
 	if !isTrusted || !u.RootKey.Verify(buildSignedMessage(updateDomain, u.computeHash(network.ID)), u.Signature) {
 		return fmt.Errorf("%w: network update %d is not signed by the root key", ErrUnproven, u.Revision)
@@ -64,21 +100,35 @@ func (u *NetworkUpdate) Verify(network *Network) error {
 	return nil
 }
 
-// ApplyUpdate sets the keys of n if update is newer and valid, and reports whether it did. The
-// addresses stay, because only the host can resolve names.
+// ApplyUpdate sets the keys of n if update is newer and valid, and reports whether it did. Only the host can
+// resolve names, so known supervisors keep their addresses, and a new one has none unless that is numeric.
 func (n *Network) ApplyUpdate(update *NetworkUpdate) bool {
 	if update == nil || update.Revision <= n.Revision || update.Verify(n) != nil {
 		return false
 	}
 	n.RootKey, n.Revision, n.Update = update.RootKey, update.Revision, update
-	n.Supervisor.ID, n.PreviousSupervisorKeys = update.SupervisorKey, update.PreviousSupervisorKeys
+	var extra []Contact
+	for _, listed := range update.ListExtraSupervisors() {
+		address, _ := netip.ParseAddrPort(listed.Address)
+		extra = append(extra, n.findSupervisorContact(listed.Key, address))
+	}
+	n.Supervisor = n.findSupervisorContact(update.SupervisorKey, n.Supervisor.Address)
+	n.ExtraSupervisors, n.PreviousSupervisorKeys = extra, update.PreviousSupervisorKeys
 	return true
 }
 
-// HasCurrentSignature reports whether the supervisor's current key has signed the base of p and every order in it.
+// findSupervisorContact returns the supervisor with key, at defaultAddress if n does not list it.
+func (n *Network) findSupervisorContact(key identity.ID, defaultAddress netip.AddrPort) Contact {
+	if index := n.FindSupervisor(key); index >= 0 {
+		return n.GetSupervisor(index)
+	}
+	return Contact{ID: key, Address: defaultAddress}
+}
+
+// HasCurrentSignature reports whether a current supervisor key has signed the base of p and every order in it.
 func (p *Proof) HasCurrentSignature(network *Network) bool {
 	isSigned := func(domain string, config *Config, signature identity.Signature) bool {
-		return network.Supervisor.ID.Verify(buildSignedMessage(domain, config.Hash()), signature)
+		return network.hasCurrentSignature(domain, config.Prefix, config.Hash(), signature)
 	}
 	return isSigned(countersignDomain, p.Base, p.Signature) && !slices.ContainsFunc(p.Steps, func(step Step) bool {
 		if step.Recovery == nil {

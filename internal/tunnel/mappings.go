@@ -56,7 +56,7 @@ func (t *Tunnel) reserveMapping(f flow, limit int) bool {
 	if t.options.NeedsMapping == nil || !t.options.NeedsMapping(f.remote.Addr()) {
 		return true
 	}
-	if f.remote == t.options.Network.Supervisor.Address {
+	if t.options.Network.IsSupervisorAddress(f.remote) {
 		limit = maxMappings
 	}
 	return t.mappings.reserve(f, t.Now(), limit)

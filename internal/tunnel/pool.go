@@ -59,7 +59,7 @@ func (p *pool) countGateways() (count int) {
 }
 
 func (p *pool) isSupervisor(address netip.AddrPort) bool {
-	return address == p.options.Network.Supervisor.Address
+	return p.options.Network.IsSupervisorAddress(address)
 }
 
 // findGateway uses the destination of a datagram to add a missing gateway, which must have the common family.
