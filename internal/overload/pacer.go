@@ -11,6 +11,9 @@ const (
 	burstDuration = 200 * time.Millisecond
 	// bulkBurstDuration is the part of that which bulk traffic uses, and so what it adds to a lookup.
 	bulkBurstDuration = 20 * time.Millisecond
+	// maxTrainDuration extends bulkBurstDuration on a fast uplink, to one record batch at the default limit. A train
+	// of datagrams costs both ends one wake-up, and so a quarter of the processor time.
+	maxTrainDuration = 7 * bulkBurstDuration
 	// minPacingInterval limits the wake-ups while datagrams wait.
 	minPacingInterval = 10 * time.Millisecond
 	// minRate, in bytes per second, lets repair make progress whatever the probes report.
@@ -26,6 +29,8 @@ type Pacer struct {
 	rate                     ratelimit.ByteRate
 	bucket                   ratelimit.Bucket
 	bulkResumesAt, doublesAt time.Duration
+	// trainDuration extends both bursts, so that a train leaves a lookup its own.
+	trainDuration time.Duration
 	// isSearching lasts from StartSearch to the next decrease.
 	isSearching bool
 }
@@ -48,21 +53,41 @@ func (p *Pacer) ChargeBytes(now time.Duration, byteCount int) {
 
 // EstimateDelay returns how long a datagram waits behind byteCount queued bytes.
 func (p *Pacer) EstimateDelay(now time.Duration, byteCount int) time.Duration {
-	return max(p.bucket.GetBacklog(now)+p.rate.ComputeCost(byteCount)-burstDuration, 0)
+	return max(p.bucket.GetBacklog(now)+p.rate.ComputeCost(byteCount)-burstDuration-p.trainDuration, 0)
 }
 
 // GetWait returns zero if a datagram may leave now, and else the time until several may.
 func (p *Pacer) GetWait(now time.Duration, isBulkOnly bool) time.Duration {
-	switch backlog := p.bucket.GetBacklog(now); {
+	backlog := p.bucket.GetBacklog(now)
+	switch {
 	case isBulkOnly && now < p.bulkResumesAt:
 		return p.bulkResumesAt - now
-	case isBulkOnly && backlog > bulkBurstDuration:
+	case isBulkOnly && backlog > bulkBurstDuration+p.trainDuration:
 		return backlog
-	case backlog > burstDuration:
-		return max(backlog-burstDuration, minPacingInterval)
+	case backlog > burstDuration+p.trainDuration:
+		return max(backlog-burstDuration-p.trainDuration, minPacingInterval)
 	}
 	return 0
 }
+
+// IsBurstFull reports whether a probe that leaves now follows a whole burst of bulk traffic.
+func (p *Pacer) IsBurstFull(now time.Duration) bool {
+	return p.bucket.GetBacklog(now) > bulkBurstDuration+p.trainDuration
+}
+
+// AdaptTrain doubles the burst of bulk traffic if a probe behind a whole one met a queueDelay that is negligible, and else halves it.
+func (p *Pacer) AdaptTrain(queueDelay time.Duration) {
+	burst := bulkBurstDuration + p.trainDuration
+	switch {
+	case queueDelay < bulkBurstDuration*3/4 && p.IsAtLimit():
+		p.trainDuration = min(2*burst-bulkBurstDuration, maxTrainDuration)
+	case queueDelay > bulkBurstDuration*3/2:
+		p.trainDuration = max(burst/2-bulkBurstDuration, 0)
+	}
+}
+
+// IsUplinkFast reports whether the uplink has carried a whole burst without a queue since the latest decrease.
+func (p *Pacer) IsUplinkFast() bool { return p.trainDuration > 0 }
 
 // DecreaseRate handles loss, or a queue of queueDelay, while sentRate bytes per second were leaving.
 // A peer that hardly sends cannot be the cause. Bulk traffic pauses until the queue has drained.
@@ -70,7 +95,7 @@ func (p *Pacer) DecreaseRate(now, queueDelay time.Duration, sentRate int) {
 	if sentRate <= minRate {
 		return
 	}
-	p.doublesAt, p.isSearching = now+rateLifetime, false
+	p.doublesAt, p.isSearching, p.trainDuration = now+rateLifetime, false, 0
 	decrease := p.rate.PerSecond / 4
 	if queueDelay > burstDuration*3/4 {
 		decrease *= 2

@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/knownbug"
@@ -140,6 +141,35 @@ func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
 				assert.Greater(t, bulkRate/min(c.rate, DefaultUploadLimit), c.minBulkShare)
 			}
 		})
+	}
+}
+
+func TestOnlyAFastUplinkSendsTrainsOfWideFragments(t *testing.T) {
+	for rate, isFast := range map[float64]bool{48_000: false, 2e6: true} {
+		n := newTestNetwork(t, 1)
+		source, learner := n.addPeer(0), n.addPeer(0)
+		source.SetHandler(func(request *rpc.Request) {
+			request.Admit(overload.Work{Class: overload.ClassBulk})
+			request.Reply(newPayload(bulkReplySize))
+		})
+		for range referenceCount {
+			n.runCall(source, n.addPeer(1).getContact(), &message.Ping{}, rpc.CallOptions{})
+		}
+		n.limitUplink(source, rate, time.Second)
+		var sendTimes []time.Duration
+		n.shouldDrop = func(sent virtual.Packet) bool {
+			if sent.To == learner.host.Address() {
+				sendTimes = append(sendTimes, n.Now())
+			}
+			return false
+		}
+		for range 100 {
+			sendTimes, n.packets = nil, nil
+			require.NoError(t, n.runCall(learner, source.getContact(), &message.Ack{}, rpc.CallOptions{Bulk: true}).err)
+			n.RunFor(testRTT)
+		}
+		assert.Equal(t, isFast, len(slices.Compact(sendTimes)) == 1, "rate %v: the last reply left at %v", rate, sendTimes)
+		assert.Equal(t, isFast, slices.ContainsFunc(n.packets, func(sent virtual.Packet) bool { return len(sent.Payload) > packet.MaxSize }), "rate %v", rate)
 	}
 }
 

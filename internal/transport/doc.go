@@ -9,7 +9,7 @@
 // The plaintext of a datagram is a sequence of frames. Each has a byte with its kind (bits 0 to 3)
 // and flags, a one-byte argument if its kind has one, the flagged fields in order, and the payload.
 //
-//	bit 4  poll: the last frame of a burst
+//	bit 4  poll: the last frame of a burst, or a whole request that asks for wide fragments
 //	bit 5  exchange (8 bytes), if it differs from that of the header
 //	bit 6  fragment: message digest (4 bytes), index (1), count (1)
 //	bit 7  payload length (varint), in all but the last frame

@@ -56,7 +56,8 @@ const (
 // frame is a part of the plaintext of a datagram.
 type frame struct {
 	kind frameKind
-	// poll marks the last frame of a burst, after which the receiver reports what it lacks.
+	// poll marks the last frame of a burst, after which the receiver reports what it lacks. In a request
+	// without fragments, it asks for wide ones in the reply.
 	poll bool
 	// argument is the remaining timeout of a kindRequest, and the overload.Class of a kindForward.
 	argument uint8

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -26,6 +27,8 @@ var mtuTestRate = ratelimit.Rate{Interval: time.Minute, Burst: 4}
 // linkMTU is what is known about full datagrams on the path to one peer. Times are zero for never.
 type linkMTU struct {
 	testedAt, failedAt time.Duration
+	// wideFailedAt is when the path last dropped all wide fragments of a reply.
+	wideFailedAt time.Duration
 	// isRequested reports whether the peer's latest datagram asked for narrow ones.
 	isRequested bool
 }
@@ -36,6 +39,9 @@ type localMTU struct {
 	// failureCount counts the failed tests since the latest full datagram arrived.
 	failureCount            int
 	failedAt, fullArrivedAt time.Duration
+	// wideFailureCount counts the replies that lost all wide fragments since the latest one arrived.
+	wideFailureCount int
+	wideFailedAt     time.Duration
 	// isNarrow is the argument of SetNarrowCondition, or nil.
 	isNarrow func() bool
 }
@@ -122,7 +128,7 @@ func (t *Endpoint) isMTUSuspect(c *call) bool {
 
 // answerPathTest ends the test with a small reply during an overload, which also makes calls overdue.
 func answerPathTest(request *rpc.Request) {
-	if request.Admit(overload.Work{Class: overload.ClassRead, Bytes: MaxDatagramSize, Level: overload.MaxLevel}) {
+	if request.Admit(overload.Work{Class: overload.ClassRead, Bytes: packet.MaxSize, Level: overload.MaxLevel}) {
 		request.Reply(request.Message)
 	} else {
 		request.Reply(&message.Ack{})

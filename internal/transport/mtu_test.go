@@ -1,12 +1,15 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -41,6 +44,49 @@ func TestNarrowAccessLinkIsDetectedOnceForAllPeers(t *testing.T) {
 	for _, expected := range []error{rpc.ErrTimeout, rpc.ErrTimeout, nil, nil} {
 		assert.Equal(t, expected, n.runCall(client, n.addPeer(990).getContact(), &message.Ack{}, options).err)
 		n.RunFor(2 * time.Second)
+	}
+}
+
+// addFastPeer is addPeer for a peer whose probes have shown a fast uplink.
+func (n *testNetwork) addFastPeer(replySize int) *testPeer {
+	p := n.addPeer(replySize)
+	p.uplink.pacer.AdaptTrain(0)
+	return p
+}
+
+func TestOnlyStateTransfersGetWideFragments(t *testing.T) {
+	for isBulk, expectedSize := range map[bool]int{false: packet.MaxSize, true: packet.MaxWideSize} {
+		for replySize := 1000; replySize < 4200; replySize += 7 {
+			n := newTestNetwork(t, 1)
+			require.NoError(t, n.runCall(n.addPeer(0), n.addFastPeer(replySize).getContact(), &message.Ack{}, rpc.CallOptions{Bulk: isBulk}).err)
+			largest := slices.MaxFunc(n.packets, func(a, b virtual.Packet) int { return len(a.Payload) - len(b.Payload) })
+			require.LessOrEqual(t, len(largest.Payload), expectedSize)
+			require.True(t, replySize < 2000 || len(largest.Payload) > expectedSize-150, "reply of %d bytes, largest datagram %d", replySize, len(largest.Payload))
+		}
+	}
+}
+
+func TestStateTransfersWorkOnAPathThatDropsWideFragments(t *testing.T) {
+	for _, maxSize := range []int{720, packet.MaxSize, packet.MaxWideSize - 20} {
+		for replySize := 1400; replySize < 30_000; replySize += replySize / 7 {
+			n := newTestNetwork(t, 1)
+			client := n.addPeer(0)
+			n.dropLargeDatagrams(client, maxSize)
+			result := n.runCall(client, n.addFastPeer(replySize).getContact(), &message.Ack{}, rpc.CallOptions{Bulk: true, Timeout: 15 * time.Second})
+			assert.NoError(t, result.err, "limit %d, reply of %d bytes", maxSize, replySize)
+			assert.Equal(t, maxSize < packet.MaxSize, client.mtu.failureCount > 0, "limit %d, reply of %d bytes", maxSize, replySize)
+		}
+	}
+}
+
+func TestAccessLinkThatDropsWideFragmentsIsDetectedOnceForAllPeers(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, options := n.addPeer(0), rpc.CallOptions{Bulk: true, Timeout: 3 * testRTT / 2}
+	n.dropLargeDatagrams(client, packet.MaxSize)
+	for _, expected := range []error{rpc.ErrTimeout, rpc.ErrTimeout, nil, nil} {
+		server := n.addFastPeer(10_000)
+		n.runCall(server, client.getContact(), &message.Ping{}, rpc.CallOptions{})
+		assert.Equal(t, expected, n.runCall(client, server.getContact(), &message.Ack{}, options).err)
 	}
 }
 

@@ -80,6 +80,8 @@ type probeRound struct {
 	latestRTT  time.Duration
 	firstIndex int
 	hasLoss    bool
+	// followsBurst is set if the first ping has left behind a whole burst of bulk traffic.
+	followsBurst bool
 }
 
 func (t *Endpoint) startProbeIfDue() {
@@ -91,6 +93,7 @@ func (t *Endpoint) startProbeIfDue() {
 	canMeasure := len(p.references) == referenceCount && !t.load.IsProcessorBusy(t.env.Now())
 	if hasTraffic && canMeasure && p.round == nil && t.env.Now()-p.startedAt >= probeInterval {
 		p.sentBytes, p.bulkBytes, p.startedAt, p.round = 0, 0, t.env.Now(), &probeRound{firstIndex: p.roundCount % referenceCount}
+		p.round.followsBurst = t.uplink.pacer.IsBurstFull(t.env.Now())
 		p.roundCount++
 		t.pingReference(p.round, 0)
 	}
@@ -144,6 +147,9 @@ func (t *Endpoint) handlePingResult(round *probeRound, r *reference, rtt time.Du
 	t.dropIfDeparted(r, isAnswered)
 	growth := rtt - r.baseRTT
 	p.recordResult(round, r, rtt, isAnswered)
+	if round.followsBurst && len(round.growths) == 1 && isAnswered {
+		t.uplink.pacer.AdaptTrain(growth)
+	}
 	previousBase, isTimely := r.baseRTT, false
 	if isAnswered {
 		isTimely = r.addSample(rtt, t.estimateJitter())
@@ -207,6 +213,10 @@ func (t *Endpoint) estimateJitter() time.Duration {
 // download that exceeds the upload yields first.
 func (t *Endpoint) handleCongestion(queueDelay time.Duration) {
 	p, now := &t.probe, t.env.Now()
+	// Random loss can take a whole round. On an uplink that has just been fast, it does not count as a full queue.
+	if p.round.hasLoss && t.uplink.pacer.IsUplinkFast() {
+		queueDelay = min(queueDelay, maxDelayGrowth)
+	}
 	p.round, p.backoff = nil, 0
 	if p.bulkBytes <= p.sentBytes || !t.bulk.decreaseWindow() {
 		sentRate := float64(p.sentBytes) / max(now-p.startedAt, maxDelayGrowth).Seconds()

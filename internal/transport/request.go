@@ -18,6 +18,8 @@ type servedRequest struct {
 	exchange packet.Exchange
 	deadline time.Duration
 	source   overload.Source
+	// isWide is that of the replies.
+	isWide bool
 	// class is valid if isAdmitted.
 	class      overload.Class
 	isAdmitted bool
