@@ -105,6 +105,12 @@ func (r *Ranker) IsReliable(id identity.ID) bool {
 	return r.GetRTT(id) != 0 && r.getHistory(id).answers.failureCount <= 1
 }
 
+// HasFailedRecently reports whether id ranks last as a member or as a forwarder.
+func (r *Ranker) HasFailedRecently(id identity.ID) bool {
+	h := r.getHistory(id)
+	return r.env.Now() < max(h.answers.until, h.forwarding.until)
+}
+
 // AddOutcome records whether id gave a useful answer.
 func (r *Ranker) AddOutcome(id identity.ID, isUseful bool) {
 	h := r.getHistory(id)

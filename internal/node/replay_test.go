@@ -167,6 +167,15 @@ func (r *recorder) exerciseBurst() {
 	r.RunFor(lookup.DefaultTimeout)
 }
 
+// exerciseDirectory sends the requests that only the clients of a large ring need.
+func (r *recorder) exerciseDirectory() {
+	member := ring.Contact{ID: r.Peers[1].Key.ID(), Address: r.Peers[1].Host.Address()}
+	for _, m := range []message.Message{new(message.PageRequest), new(message.EntryRequest)} {
+		r.Peers[0].Transport.Call(member, m, rpc.CallOptions{Timeout: time.Second}, func(_ message.Message, err error) { require.NoError(r.T, err) })
+	}
+	r.RunFor(2 * time.Second)
+}
+
 // exerciseDivergentHandoff gives each member other unsaved records just before a handoff, enough to be pruned.
 func (r *recorder) exerciseDivergentHandoff() {
 	config, recordSent := r.WaitUntilHealthy(time.Minute)[0], r.IsWithheld
@@ -242,6 +251,7 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 	}))
 	r.exerciseLookups()
 	r.exerciseBurst()
+	r.exerciseDirectory()
 	r.exerciseWatchChecks()
 	r.exerciseDivergentHandoff()
 	r.exerciseMembership()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -21,7 +22,7 @@ const (
 )
 
 // repairRate limits the searches that the requests of other peers cause.
-var repairRate = ratelimit.Rate{Interval: 10 * time.Second, Burst: 1 << fingerBits}
+var repairRate = ratelimit.Rate{Interval: 10 * time.Second, Burst: 64}
 
 // NoteHotKey records that the local member has shed a read of a hot key.
 func (r *Router) NoteHotKey() { r.hintedAt = r.env.Now() }
@@ -67,18 +68,25 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 			}
 		}
 	}
+	// The directory names the groups whose routes the peer lacks.
+	row := r.pages.findRow(m.Target)
+	isOwnerKnown := answer == nil && m.Held != nil || answer != nil && answer.Config.Prefix.Overlaps(m.Target) && answer.IsConfirmedSince(r.env.Now()-PageRefreshInterval)
+	isCloser := answer == nil || directory.RankPrefix(row.Prefix, m.Target) >= directory.RankPrefix(referral.Prefix, m.Target)
+	if len(row.Entries) > 0 && isCloser && !referral.HasRoute && !isOwnerKnown {
+		referral.Prefix, referral.Monitors = row.Prefix, row.Entries[:min(len(row.Entries), int(m.MonitorCount), message.MaxReferralMonitors)]
+	}
 	request.Reply(referral)
 }
 
 // repairRoute refreshes the route to target, because another peer has failed to reach that range
-// with the route held, which may be nil. All members of a group can leave long before its finger is due.
+// with the route held, which may be nil. All members of a group can leave long before its route is due.
 func (r *Router) repairRoute(target keyspace.Prefix, held *ring.Ref) {
 	known, now := r.table.find(target), r.env.Now()
 	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
 	isCurrent := known != nil && (known.IsConfirmedSince(now-interval) || env.IsRecent(known.searchedAt, now, interval) ||
 		held != nil && known.Config.Compare(*held) > 0)
 	isSearching := slices.ContainsFunc(r.running, func(s *search) bool { return s.key.Prefix(r.EstimateDepth()).Overlaps(target) })
-	if r.options.MaintainFingers && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {
+	if r.options.IsPeer && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {
 		r.Search(target.FirstKey(), SearchOptions{Width: MaxWidth, IsSuspect: true, isBackground: true}, func(*Route, error) {})
 	}
 }
@@ -96,9 +104,15 @@ func (r *Router) chooseAnswer(m *message.RouteRequest) *Route {
 	case owner != nil && (owner.IsConfirmedSince(staleBefore) || owner.Config.FindSlot(r.transport.Self()) >= 0):
 		return owner
 	}
+	return r.findClosestRoute(m.Target)
+}
+
+// findClosestRoute returns the route that shares the most leading bits with target, preferably a confirmed one, or nil.
+func (r *Router) findClosestRoute(target keyspace.Prefix) *Route {
+	now := r.env.Now()
 	return r.table.findBest(func(other *Route) int {
-		score := int(other.Config.Prefix.CommonLength(m.Target))
-		if other.IsConfirmedSince(staleBefore) {
+		score := int(other.Config.Prefix.CommonLength(target))
+		if !other.IsUnconfirmed(now) {
 			score += ring.MaxDepth + 1
 		}
 		return score

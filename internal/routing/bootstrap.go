@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -19,6 +20,38 @@ const (
 	discoveryWidth = 2
 )
 
+// bootstrapPeer has a zero ID until that is discovered, unless the network file names it.
+type bootstrapPeer struct {
+	ring.Contact
+	// rtt is the shortest time that a discovery has taken, or zero.
+	rtt time.Duration
+}
+
+func (r *Router) listBootstrapContacts() []ring.Contact {
+	contacts := make([]ring.Contact, len(r.bootstrap))
+	for index, peer := range r.bootstrap {
+		contacts[index] = peer.Contact
+	}
+	return contacts
+}
+
+// rankBootstrapPeers returns the indexes of all bootstrap peers, the nearest and most reliable first.
+func (r *Router) rankBootstrapPeers() []int {
+	costs := make([]time.Duration, len(r.bootstrap))
+	for index, peer := range r.bootstrap {
+		costs[index] = cmp.Or(peer.rtt, rpc.AssumedRTT)
+		if hasID(peer.Contact) {
+			costs[index] = cmp.Or(r.ranker.GetRTT(peer.ID), costs[index])
+		}
+		if r.ranker.HasFailedRecently(peer.ID) {
+			costs[index] += fanout.Penalty
+		}
+	}
+	indexes := r.env.Random().Perm(len(r.bootstrap))
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	return indexes
+}
+
 // chooseEntryPeers sets the peers at which a path can start without a cached route. Background
 // searches spare the bootstrap peers and the supervisor, whose load would grow with the network.
 func (s *search) chooseEntryPeers() {
@@ -30,12 +63,9 @@ func (s *search) chooseEntryPeers() {
 		}
 	}
 	if len(s.seedPeers) >= minSeedPeerCount {
-		s.asked[r.network.Supervisor.ID] = true
 		return
 	}
-	getRTT := func(index int) time.Duration { return cmp.Or(r.ranker.GetRTT(r.bootstrap[index].ID), rpc.AssumedRTT) }
-	s.bootstrapOrder = r.env.Random().Perm(len(r.bootstrap))
-	slices.SortStableFunc(s.bootstrapOrder, func(a, b int) int { return cmp.Compare(getRTT(a), getRTT(b)) })
+	s.bootstrapOrder, s.supervisors = r.rankBootstrapPeers(), r.network.RankSigners(s.key.Prefix(ring.MaxDepth))
 }
 
 // askEntryPeer starts a path at a seed or bootstrap peer, and reports whether one was left.
@@ -47,8 +77,8 @@ func (s *search) askEntryPeer() bool {
 	if len(s.bootstrapOrder) == 0 {
 		return false
 	}
-	if hasID(s.router.bootstrap[s.bootstrapOrder[0]]) {
-		s.requestReferral(hop{Contact: s.router.bootstrap[takeFirst(&s.bootstrapOrder)]})
+	if hasID(s.router.bootstrap[s.bootstrapOrder[0]].Contact) {
+		s.requestReferral(hop{Contact: s.router.bootstrap[takeFirst(&s.bootstrapOrder)].Contact})
 		return true
 	}
 	discovery, hasAnswer := s.awaitReply(s.router.ranker.EstimateTimeout(identity.ID{})), false
@@ -65,7 +95,7 @@ func (s *search) askEntryPeer() bool {
 			default:
 				hasAnswer = true
 				discovery.End()
-				s.requestReferral(hop{Contact: s.router.bootstrap[index]})
+				s.requestReferral(hop{Contact: s.router.bootstrap[index].Contact})
 			}
 			s.advance()
 		})
@@ -79,11 +109,13 @@ func (r *Router) discoverBootstrapID(index int, onDone func(error)) {
 	if r.discoveries[index] = append(r.discoveries[index], onDone); len(r.discoveries[index]) > 1 {
 		return
 	}
+	startedAt := r.env.Now()
 	r.transport.Discover(r.bootstrap[index].Address, routeTimeout, func(id identity.ID, err error) {
 		waiting := r.discoveries[index]
 		delete(r.discoveries, index)
 		if err == nil {
-			r.bootstrap[index].ID = id
+			peer, rtt := &r.bootstrap[index], max(r.env.Now()-startedAt, 1)
+			peer.ID, peer.rtt = id, min(cmp.Or(peer.rtt, rtt), rtt)
 		}
 		for _, onDone := range waiting {
 			onDone(err)
@@ -99,7 +131,7 @@ func (r *Router) forgetBootstrapID(silent ring.Contact) {
 	}
 	for index, contact := range r.bootstrap {
 		if contact.ID == silent.ID && contact.Address == silent.Address {
-			r.bootstrap[index].ID = identity.ID{}
+			r.bootstrap[index] = bootstrapPeer{Contact: ring.Contact{Address: contact.Address}}
 		}
 	}
 }
@@ -111,11 +143,11 @@ const maxBootstrapPeers = 1024
 func (r *Router) AddBootstrapPeers(contacts []ring.Contact) {
 	for _, contact := range contacts {
 		switch {
-		case slices.ContainsFunc(r.bootstrap, func(known ring.Contact) bool { return known.Address == contact.Address }):
+		case slices.ContainsFunc(r.bootstrap, func(known bootstrapPeer) bool { return known.Address == contact.Address }):
 		case len(r.bootstrap) < maxBootstrapPeers:
-			r.bootstrap = append(r.bootstrap, contact)
+			r.bootstrap = append(r.bootstrap, bootstrapPeer{Contact: contact})
 		default:
-			r.bootstrap[r.env.Random().IntN(len(r.bootstrap))] = contact
+			r.bootstrap[r.env.Random().IntN(len(r.bootstrap))] = bootstrapPeer{Contact: contact}
 		}
 	}
 }

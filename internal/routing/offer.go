@@ -3,6 +3,7 @@ package routing
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -28,14 +29,14 @@ func (r *Router) OfferRoute(ref ring.Ref) {
 			r.transport.Send(neighbour.Contact(slots[index]), offer)
 		}
 	}
-	if ref.Prefix.Length > fingerBits {
+	if !directory.Layout(ref.Prefix.Length).HasOnePage() {
 		return
 	}
 	for _, index := range random.Perm(len(r.bootstrap))[:min(offerWidth, len(r.bootstrap))] {
 		// A known ID is obsolete if the bootstrap peer has lost its disk.
 		r.discoverBootstrapID(index, func(err error) {
 			if err == nil {
-				r.transport.Send(r.bootstrap[index], offer)
+				r.transport.Send(r.bootstrap[index].Contact, offer)
 			}
 		})
 	}

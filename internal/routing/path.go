@@ -37,11 +37,35 @@ func (s *search) startPath() bool {
 	position := s.pathCount % entryPeriod
 	prefersEntry := position == entryPeriod-1 || s.options.IsRetry && s.pathCount == 0
 	// After a long absence, most unconfirmed routes have lost all their members.
-	hasStarted := prefersEntry && s.askEntryPeer() || s.askGroup(position == 0) || s.askEntryPeer() || s.askGroup(true) || s.askSpare()
+	hasStarted := prefersEntry && s.askEntryPeer() || s.askRowEntry() || s.askGroup(position == 0) || s.askEntryPeer() || s.askGroup(true) || s.askSpare()
 	if hasStarted {
 		s.pathCount++
 	}
 	return hasStarted
+}
+
+// addDirectoryRow lets the search begin at the key's group, or in its section.
+func (s *search) addDirectoryRow() {
+	r, target := s.router, s.key.Prefix(ring.MaxDepth)
+	row := r.pages.findRow(target)
+	for _, entry := range r.rankEntries(row.Entries[:min(len(row.Entries), MaxWidth)]) {
+		switch closest := r.findClosestRoute(target); {
+		case row.Prefix.Covers(target) && s.baseline == nil:
+			s.sources = append(s.sources, entry.Contact)
+		case s.baseline != nil && s.baseline.Config.FindSlot(entry.ID) >= 0:
+		case row.Prefix.Covers(target) || closest == nil || s.countCommonBits(row.Prefix) > s.countCommonBits(closest.Config.Prefix):
+			s.rowEntries = append(s.rowEntries, entry.Contact)
+		}
+	}
+}
+
+func (s *search) askRowEntry() bool {
+	// A refresh begins with the known members, one of which must confirm the route.
+	if len(s.rowEntries) == 0 || s.baseline != nil && !s.options.IsSuspect && s.pathCount < s.options.ConfirmationCount {
+		return false
+	}
+	s.requestReferral(hop{Contact: takeFirst(&s.rowEntries)})
+	return true
 }
 
 // askGroup starts a path in the closest cached group. Each path lowers the priority of its group.
@@ -59,6 +83,10 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 	}
 	s.pathCounts[group]++
 	for _, slot := range r.ranker.Rank(group.Config, group.ListEntrySlots(), func(slot int) time.Duration {
+		if s.options.isBackground {
+			// The nearest member could otherwise confirm an outdated route for ever.
+			return time.Duration(r.env.Random().Int64N(int64(fanout.Penalty)))
+		}
 		// The narrow searches of a large burst spare the NAT table.
 		if s.options.Width == 1 && r.ranker.GetRTT(group.Config.Members[slot].ID) == 0 {
 			return fanout.Penalty / 2

@@ -15,7 +15,7 @@ const (
 )
 
 // DropRevokedRoutes removes the routes that depend on a supervisor key that is no longer accepted.
-// A router with fingers asks their members for new proofs: if all peers lost all fingers at once,
+// A peer asks their members for new proofs: if all peers lost all routes at once,
 // no search could find them again.
 func (r *Router) DropRevokedRoutes() {
 	isRevoked := func(route *Route) bool { return route.Proof.Verify(r.network) != nil }
@@ -25,7 +25,7 @@ func (r *Router) DropRevokedRoutes() {
 		if !isRevoked(route) {
 			return false
 		}
-		if r.table.unindex(route); r.options.MaintainFingers {
+		if r.table.unindex(route); r.options.IsPeer {
 			delay += refetchSpacing
 			r.refetchRoute(route, delay, maxRefetchAttempts)
 		}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
@@ -29,7 +30,7 @@ const (
 	defaultMaxRoutes = 1024
 	// staleRouteAge is the time without confirmation after which a route is not handed out
 	// while a confirmed one can be.
-	staleRouteAge = 2 * fingerRefreshInterval
+	staleRouteAge = 2 * RouteRefreshInterval
 	routeTimeout  = 2 * time.Second
 	// proofReplySize and deltaReplySize are the usual sizes of a RouteReply, in bytes.
 	proofReplySize = 3000
@@ -47,13 +48,15 @@ type Options struct {
 	Routes []*ring.Proof
 	// MaxRoutes limits the cache. Zero selects 1,024.
 	MaxRoutes int
-	// MaintainFingers keeps the routes that other peers' searches rely on.
-	MaintainFingers bool
+	// IsPeer keeps the directory and the routes on which other peers rely. A client does so only while it makes many lookups.
+	IsPeer bool
 	// OwnPrefixes, if set, returns the ranges of the local memberships.
 	OwnPrefixes func() []keyspace.Prefix
 	// ListSeedPeers, if set, returns random reachable peers. Background searches ask them instead of
 	// the bootstrap peers, whose load would otherwise grow with the network.
 	ListSeedPeers func() []ring.Contact
+	// OnLocation, if set, runs when GetLocation has a result.
+	OnLocation func()
 	// OnLearn, if set, receives each new route that the router itself fetched.
 	OnLearn func(*ring.Proof)
 }
@@ -67,7 +70,12 @@ type Router struct {
 	table     table
 	ranker    *fanout.Ranker
 	// bootstrap is Network.Bootstrap with the IDs that were discovered.
-	bootstrap []ring.Contact
+	bootstrap []bootstrapPeer
+	// distances is empty until the measurement that isMeasuring marks has ended.
+	distances   directory.Distances
+	isMeasuring bool
+	pages       pageSet
+	referrals   referralQueue
 	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
 	discoveries map[int][]func(error)
 	// hintedAt is when the local member last shed a read of a hot key.
@@ -81,8 +89,12 @@ type Router struct {
 // New registers a Router in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Router {
 	r := &Router{
-		env: e, transport: t, network: network, options: options, bootstrap: slices.Clone(network.Bootstrap), discoveries: map[int][]func(error){},
+		env: e, transport: t, network: network, options: options, discoveries: map[int][]func(error){},
 		table: table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), byPrefix: map[keyspace.Prefix]*Route{}}, ranker: fanout.NewRanker(e, t),
+	}
+	r.pages.router, r.referrals.router = r, r
+	for _, contact := range network.Bootstrap {
+		r.bootstrap = append(r.bootstrap, bootstrapPeer{Contact: contact})
 	}
 	for _, proof := range options.Routes {
 		if proof.Verify(network) == nil {
@@ -95,9 +107,12 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 	r.options.Routes = nil
 	rpc.Handle(mux, r.handleRouteRequest)
 	rpc.Handle(mux, r.handleReferralRequest)
-	if options.MaintainFingers {
+	rpc.Handle(mux, r.handleEntryRequest)
+	rpc.Handle(mux, r.handlePageRequest)
+	if options.IsPeer {
 		rpc.Handle(mux, r.handleRouteOffer)
-		startFingers(r)
+		startNeighbours(r)
+		r.pages.start()
 	}
 	return r
 }
@@ -187,7 +202,7 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 		}
 	}
 	for _, index := range random.Perm(len(r.bootstrap)) {
-		add(r.bootstrap[index])
+		add(r.bootstrap[index].Contact)
 	}
 	return sample
 }

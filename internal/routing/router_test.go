@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func resolve(c *static.Cluster, p *static.Peer, key keyspace.Key, refresh bool) (proof *ring.Proof, err error) {
@@ -160,22 +159,17 @@ func TestConcurrentSearchesShareRequests(t *testing.T) {
 	require.LessOrEqual(t, int(reader.Endpoint.Stats().Sent["route_request"].Datagrams), 4)
 }
 
-func TestFingersCoverEachDigitAndAreRefreshed(t *testing.T) {
-	slowtest.Skip(t)
+func TestPeerOfSmallRingKeepsAllRoutesFresh(t *testing.T) {
 	c := static.New(t)
-	proofs, groups := c.StartRing(7)
-	own := proofs[5].Config().Prefix
-	peer := c.AddClient(routing.Options{Routes: proofs[5:6], MaintainFingers: true, OwnPrefixes: func() []keyspace.Prefix { return []keyspace.Prefix{own} }})
+	proofs, groups := c.StartRing(4)
+	peer := c.AddClient(routing.Options{Routes: proofs[5:6], IsPeer: true})
 	c.RunFor(2 * time.Minute)
-	for digit := range 64 {
-		require.NotNil(t, peer.Router.Find(proofs[2*digit+1].Config().Prefix.FirstKey()), "first digit %d", digit)
-	}
-	require.NotNil(t, peer.Router.Find(own.Sibling().FirstKey()))
-	require.Len(t, peer.Router.SampleContacts(96), 96)
+	require.Len(t, peer.Router.Routes(), 16)
+	require.Len(t, peer.Router.SampleContacts(24), 24)
 
-	next := c.StartGroup(own.Sibling().String(), 2, groups[4])
-	c.RunFor(staleRouteAge/2 + 2*time.Minute)
-	require.Equal(t, next.Config(), peer.Router.Find(own.Sibling().FirstKey()).Config())
+	next := c.StartGroup(proofs[4].Config().Prefix.String(), 2, groups[4])
+	c.RunFor(routing.RouteRefreshInterval + 2*time.Minute)
+	require.Equal(t, next.Config(), peer.Router.Find(next.Config().Prefix.FirstKey()).Config())
 }
 
 func TestSampleOmitsMembersOfUnconfirmedRoutes(t *testing.T) {

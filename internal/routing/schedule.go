@@ -3,6 +3,7 @@ package routing
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -10,13 +11,15 @@ import (
 // maxRunningSearches applies while the uplink is idle. It halves at a queue of rpc.AssumedRTT.
 const maxRunningSearches = 64
 
-// EstimateDepth returns the usual length of a group's prefix.
+// EstimateDepth returns the median length of a group's prefix.
 func (r *Router) EstimateDepth() uint8 {
 	if len(r.table.routes) == 0 {
 		return r.network.GenesisDepth
 	}
-	return r.table.routes[0].Config.Prefix.Length
+	return r.table.findMedianDepth()
 }
+
+func (r *Router) estimateLayout() directory.Layout { return directory.Layout(r.EstimateDepth()) }
 
 // startIfUnblocked starts the waiting search s, unless a running one will probably find its route.
 func (r *Router) startIfUnblocked(s *search) {

@@ -30,7 +30,7 @@ const (
 	maxHops  = 6
 	// maxQueriedSources limits the calls of SearchOptions.OnSource.
 	maxQueriedSources = 3
-	// The numbers of members that must know nothing newer to end a refresh, and that of a finger.
+	// The numbers of members that must know nothing newer to end a refresh, and one in the background.
 	refreshConfirmations    = 6
 	backgroundConfirmations = 2
 )
@@ -88,9 +88,13 @@ type search struct {
 	pathCounts map[*Route]int
 	// seedPeers, spares and bootstrapOrder hold further first peers of paths: from Options.ListSeedPeers,
 	// from referrals, and indexes of Router.bootstrap.
-	seedPeers      []ring.Contact
+	seedPeers []ring.Contact
+	// rowEntries are those of the closest directory row, and precede the other first peers.
+	rowEntries     []ring.Contact
 	spares         []hop
 	bootstrapOrder []int
+	// supervisors are the last peers to ask for the route.
+	supervisors []ring.Contact
 	// sources have offered the route, and referrers have named members of the key's group. Neither
 	// has been asked for the route yet.
 	sources, referrers []ring.Contact
@@ -155,6 +159,7 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 func (s *search) start() {
 	s.state, s.asked, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
 	s.chooseEntryPeers()
+	s.addDirectoryRow()
 	s.widening = s.awaitReply(s.estimatePathTimeout())
 	s.advance()
 }
@@ -229,9 +234,10 @@ func (s *search) advance() {
 			break
 		}
 	}
-	if supervisor := s.router.network.Supervisor; countPending() == 0 && !s.asked[supervisor.ID] {
-		s.asked[supervisor.ID] = true
-		s.fetchRoute(supervisor)
+	for countPending() == 0 && len(s.supervisors) > 0 {
+		if supervisor := takeFirst(&s.supervisors); !s.asked[supervisor.ID] {
+			s.fetchRoute(supervisor)
+		}
 	}
 	if s.outstandingCount == 0 && countPending() == 0 {
 		s.finish()

@@ -133,7 +133,7 @@ func TestFailedSearchMakesBootstrapPeerRepairItsRoute(t *testing.T) {
 	proof := c.StartGroup("*", 9, members)
 	c.StoreRecord(saved, members)
 	// Only a seed peer of the bootstrap peer knows the current members, and its finger is not due.
-	bootstrap := c.AddClient(routing.Options{MaintainFingers: true, ListSeedPeers: func() []ring.Contact {
+	bootstrap := c.AddClient(routing.Options{IsPeer: true, ListSeedPeers: func() []ring.Contact {
 		return []ring.Contact{proof.Config().Contact(0)}
 	}})
 	bootstrap.Router.Add(c.Certify("*", 1, former))

@@ -19,6 +19,8 @@ type table struct {
 	routes   []*Route
 	byPrefix map[keyspace.Prefix]*Route
 	retired  []*Route
+	// depthCounts counts byPrefix by the length of the prefix.
+	depthCounts [ring.MaxDepth + 1]int32
 }
 
 // find returns the newest route that covers target, or nil.
@@ -54,6 +56,9 @@ func (t *table) isSuperseded(ref ring.Ref) bool {
 // insert adds a route that is neither present nor superseded.
 func (t *table) insert(added *Route) {
 	prefix := added.Config.Prefix
+	if t.byPrefix[prefix] == nil {
+		t.depthCounts[prefix.Length]++
+	}
 	t.byPrefix[prefix] = added
 	start, end := t.findOverlapping(prefix)
 	kept := slices.DeleteFunc(t.routes[start:end], func(r *Route) bool {
@@ -86,6 +91,27 @@ func (t *table) findOverlapping(prefix keyspace.Prefix) (start, end int) {
 	return start, end
 }
 
+// listOverlapping returns the routes that prefix covers, or else the one that covers it. The caller must not change the result.
+func (t *table) listOverlapping(prefix keyspace.Prefix) []*Route {
+	start := t.findIndex(prefix)
+	end := start
+	for end < len(t.routes) && prefix.Covers(t.routes[end].Config.Prefix) {
+		end++
+	}
+	if covering := t.find(prefix); start == end && covering != nil {
+		return []*Route{covering}
+	}
+	return t.routes[start:end]
+}
+
+// findMedianDepth needs at least one route.
+func (t *table) findMedianDepth() (depth uint8) {
+	for count := t.depthCounts[0]; 2*int(count) < len(t.byPrefix); count += t.depthCounts[depth] {
+		depth++
+	}
+	return depth
+}
+
 // findIndex returns the position of prefix in routes.
 func (t *table) findIndex(prefix keyspace.Prefix) int {
 	index, _ := slices.BinarySearchFunc(t.routes, prefix, func(r *Route, p keyspace.Prefix) int {
@@ -97,6 +123,7 @@ func (t *table) findIndex(prefix keyspace.Prefix) int {
 func (t *table) unindex(r *Route) {
 	if t.byPrefix[r.Config.Prefix] == r {
 		delete(t.byPrefix, r.Config.Prefix)
+		t.depthCounts[r.Config.Prefix.Length]--
 	}
 }
 

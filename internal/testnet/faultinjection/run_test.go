@@ -22,7 +22,7 @@ func TestViolationWithTooManyColludersIsNotAFailure(t *testing.T) {
 	r.tactics, r.faults = []string{"ack_then_discard", "deny_existence"}, nil
 	result := r.execute()
 	require.Contains(t, result.BrokenAssumption, "has 2 faulty members of 4")
-	require.Contains(t, result.ExcusedViolation, "saved write lost")
+	require.Regexp(t, "(saved write|promise) lost", result.ExcusedViolation)
 	require.False(t, result.IsFailure())
 }
 

@@ -15,11 +15,11 @@ const otherCause = "membership_and_other"
 // A vote counts as a read even if it answers a write.
 var typesByCause = map[string][]string{
 	"reads_and_votes": {
-		"read", "read_batch", "vote_reply", "record_vote_reply", "vote_batch", "vote_list",
+		"read", "read_batch", "listing_request", "listing_page", "vote_reply", "record_vote_reply", "vote_batch", "vote_list",
 		"key_hot", "attest_request", "attest_ack", "attestation", "sign_request", "signed_vote_reply",
 	},
 	"copies_and_fetches":   {"bulk_record_batch", "record_batch", "record_batch_request"},
-	"routing":              {"route_request", "route_reply", "referral_request", "referral", "route_offer"},
+	"routing":              {"route_request", "route_reply", "referral_request", "referral", "route_offer", "page_request", "page_reply", "entry_request", "entry_reply"},
 	"relays_and_tunnels":   {"relay", "tunnel"},
 	"writes":               {"write"},
 	"pings_and_heartbeats": {"ping", "pong", "validation", "heartbeat"},

@@ -35,7 +35,7 @@ type RateOptions struct {
 	Rate     float64       `json:"lookups_per_group_s"`
 	Warmup   time.Duration `json:"warmup_ns"`
 	Duration time.Duration `json:"duration_ns"`
-	// CachedShare is the share of the clients that hold a route to their key, of up to maxFingerAge.
+	// CachedShare is the share of the clients that hold a route to their key, of up to routing.RouteRefreshInterval.
 	CachedShare float64 `json:"cached_share"`
 	// CrashShare of the honest members stop after the warm-up, and keep their slots.
 	CrashShare float64 `json:"crash_share"`
@@ -130,9 +130,9 @@ type RateResult struct {
 // MeasureRate puts the whole read load of a group on each of a sample of groups, which Run cannot afford.
 // It therefore shows queues, and what the lookups of different clients share. A wrong answer is an error.
 //
-// Each lookup has a new client with one finger, and no measured round-trip time. The members know only what
+// Each lookup has a new client with the directory row of replayRow, and no round-trip time to a member. The members know only what
 // they measure during the warm-up. All datagrams under load use the links, and all honest clocks have an offset.
-// The group of a finger carries as many referrals as a real one, but no reads of its own.
+// The upkeep of the directories is not counted: Run measures it.
 //
 // The samples run in batches, each in a ring of its own. The result does not depend on the number of cores.
 func MeasureRate(ctx context.Context, loaded *scenario.Scenario, options RateOptions) (*RateResult, error) {

@@ -46,7 +46,8 @@ func TestMeasureRateReportsEachKindOfLookup(t *testing.T) {
 	assert.InDelta(t, 0.5, float64(lookups.CachedShare), 0.25)
 	const quorum = 11
 	assert.Greater(t, float64(result.Messages["vote_reply"].Datagrams), float64(quorum-2))
-	assert.Positive(t, result.Messages["referral"].Datagrams)
+	assert.Positive(t, result.Messages["route_reply"].Datagrams)
+	assert.Less(t, float64(result.Messages["referral"].Datagrams), 1.0, "the directory replaces referrals")
 	assert.Greater(t, float64(lookups.Datagrams), float64(2*quorum))
 	assert.Less(t, float64(lookups.Datagrams), float64(5*smallGroupSize), "the warm-up is not counted")
 	groupUpload := options.Rate * float64(lookups.Bytes)

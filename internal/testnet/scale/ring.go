@@ -2,7 +2,6 @@ package scale
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -11,13 +10,8 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// These values mirror the membership protocol and the finger table, which the members do not run.
-const (
-	fingerBits   = 6
-	maxFingerAge = 30 * time.Minute
-	// heartbeatValidity is how long one round of heartbeats keeps the paths of a group open.
-	heartbeatValidity = 15 * time.Second
-)
+// heartbeatValidity is how long one round of heartbeats keeps the paths of a group open.
+const heartbeatValidity = 15 * time.Second
 
 // history holds the configurations of one group. It is generated when it is needed.
 type history struct {
@@ -44,12 +38,12 @@ func (s *study) getGroup(key keyspace.Key) *history {
 	g := s.groups[prefix]
 	if g == nil {
 		g = &history{study: s, prefix: prefix, heartbeatsSentAt: -heartbeatValidity}
-		g.nextListAt = s.drawDuration(s.network.Timing.ListInterval) - maxFingerAge
+		g.nextListAt = s.drawDuration(s.network.Timing.ListInterval) - maxRouteAge
 		s.groups[prefix] = g
 		for range s.network.GroupSize {
-			g.members = append(g.members, s.addMember(g, -maxFingerAge))
+			g.members = append(g.members, s.addMember(g, -maxRouteAge))
 		}
-		g.addEpoch(-maxFingerAge)
+		g.addEpoch(-maxRouteAge)
 	}
 	g.advance()
 	return g
@@ -78,6 +72,7 @@ func (g *history) advance() {
 
 func (g *history) addEpoch(at time.Duration) {
 	config := &ring.Config{Ref: ring.Ref{Prefix: g.prefix, Epoch: uint64(len(g.epochs))}, NetworkID: g.study.network.ID}
+	config.RotationCursor = uint8(g.rotationCursor)
 	config.ListNumber = uint64(g.study.clock.WallTime().Add(at - g.study.clock.Now()).UnixMilli())
 	if len(g.epochs) > 0 {
 		config.Origin, config.Predecessors = ring.OriginChange, []ring.Hash{g.getProof(0).Config().Hash()}
@@ -88,7 +83,7 @@ func (g *history) addEpoch(at time.Duration) {
 	g.epochs = append(g.epochs, epoch{at, ring.Countersign(g.study.supervisorKey, config)})
 }
 
-// getProof returns the route that was current age ago. age is at most maxFingerAge.
+// getProof returns the route that was current age ago. age is at most maxRouteAge.
 func (g *history) getProof(age time.Duration) *ring.Proof {
 	index := len(g.epochs) - 1
 	for g.epochs[index].startedAt > g.study.clock.Now()-age {
@@ -115,11 +110,4 @@ func (g *history) sendHeartbeats() {
 			}
 		}
 	})
-}
-
-// findFinger returns the group that differs from g in the first digit in which target does.
-func (g *history) findFinger(target keyspace.Prefix) *history {
-	offset := g.prefix.CommonLength(target) / fingerBits * fingerBits
-	mask := ^(uint64(math.MaxUint64) >> (offset + fingerBits))
-	return g.study.getGroup(keyspace.Prefix{Bits: target.Bits&mask | g.prefix.Bits&^mask}.FirstKey())
 }

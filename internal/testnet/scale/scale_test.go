@@ -12,7 +12,7 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
+func TestRunAnswersEveryLookupWithTheDirectory(t *testing.T) {
 	slowtest.Skip(t)
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
@@ -25,7 +25,7 @@ func TestRunAnswersEveryLookupOverTwoHops(t *testing.T) {
 		assert.Greater(t, float64(lookups.Datagrams), float64(s.Pollen.GroupSize))
 	}
 	assert.Zero(t, result.Cold.CachedShare)
-	assert.GreaterOrEqual(t, result.Routes, 64)
+	assert.GreaterOrEqual(t, result.Rows, 256)
 	assert.Positive(t, result.HeapBytes)
 
 	options.Groups = 100

@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/testnet/link"
 )
 
@@ -45,8 +46,6 @@ type workload struct {
 // sample is one group under load.
 type sample struct {
 	*history
-	// finger is the group that the clients' finger towards this group names.
-	finger *history
 	// names holds record names whose keys are in this group.
 	names []string
 }
@@ -55,9 +54,7 @@ func newWorkload(s *study, options RateOptions) *workload {
 	w := &workload{RateOptions: options, study: s, result: newBatchResult(), unmeasured: newTally()}
 	for _, index := range s.random.Perm(w.Groups)[:w.Samples] {
 		prefix := keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth)
-		// The finger differs in the first bit after the first digit. In a ring of one digit, it is the group itself.
-		finger := keyspace.Prefix{Bits: prefix.Bits ^ 1<<(keyspace.MaxPrefixLength-fingerBits-1)}
-		g := &sample{history: s.getGroup(prefix.FirstKey()), finger: s.getGroup(finger.FirstKey())}
+		g := &sample{history: s.getGroup(prefix.FirstKey())}
 		w.samples = append(w.samples, g)
 	}
 	w.findNames()
@@ -141,11 +138,11 @@ func (w *workload) scheduleLoad() {
 
 func (w *workload) scheduleLookup(at time.Duration, t *tally, g *sample) {
 	s := w.study
-	fingerAge, routeAge := s.drawDuration(maxFingerAge), s.drawDuration(maxFingerAge)
+	routeAge := s.drawDuration(routing.RouteRefreshInterval)
 	hasRoute := s.random.Float64() < w.CachedShare
 	w.scheduleClient(at, t, []keyspace.Key{w.drawKey(g)}, func(client *peer) {
 		client.startAsClient(false, nil)
-		client.node.Router.Add(g.finger.getProof(fingerAge))
+		client.loadRow(g.prefix)
 		if hasRoute {
 			client.node.Router.Add(g.getProof(routeAge))
 		}

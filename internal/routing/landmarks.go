@@ -1,0 +1,48 @@
+package routing
+
+import (
+	"math"
+	"time"
+
+	"pollen.example/pollen/internal/directory"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ratelimit"
+)
+
+const (
+	// landmarkRoundCount rounds, landmarkRoundInterval apart, keep one lost or queued datagram from deciding a distance.
+	landmarkRoundCount    = 3
+	landmarkRoundInterval = time.Second
+	// maxLandmarkRetryDelay separates the rounds of a process that reaches no landmark.
+	maxLandmarkRetryDelay = 10 * time.Minute
+)
+
+// GetLocation returns the location of the local process, or zero until it is measured.
+func (r *Router) GetLocation() uint8 { return r.distances.FindLocation() }
+
+// measureDistances sets r.distances after landmarkRoundCount rounds, or the first later one in which a landmark has answered.
+func (r *Router) measureDistances(round int) {
+	landmarks := directory.SelectLandmarks(r.listBootstrapContacts())
+	if len(landmarks) < 2 {
+		// Host names may add bootstrap peers.
+		landmarks = nil
+	}
+	var distances directory.Distances
+	for _, landmark := range landmarks {
+		if rtt := r.bootstrap[landmark.Index].rtt; rtt != 0 {
+			distances = append(distances, message.Distance{Location: landmark.Location, Milliseconds: uint16(min(rtt.Milliseconds()+1, math.MaxUint16))})
+		}
+	}
+	if round >= landmarkRoundCount && len(distances) > 0 {
+		if r.distances = distances; r.options.OnLocation != nil {
+			r.options.OnLocation()
+		}
+		return
+	}
+	for _, landmark := range landmarks {
+		r.discoverBootstrapID(landmark.Index, func(error) {})
+	}
+	delay := ratelimit.ComputeBackoff(landmarkRoundInterval, maxLandmarkRetryDelay, max(round-landmarkRoundCount, 0))
+	r.env.After(env.AddJitter(r.env, delay), func() { r.measureDistances(round + 1) })
+}

@@ -1,0 +1,152 @@
+package scale
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/directory"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/testnet/adversary"
+	"pollen.example/pollen/internal/testnet/link"
+)
+
+const (
+	// maxEvictionDelay is how long a real group keeps a member that has left. The model replaces it at once, so
+	// it adds that time to the age of the routes from which rows are made.
+	maxEvictionDelay = 15 * time.Minute
+	// replayedRefreshCount refreshes decide the scores of a row.
+	replayedRefreshCount = 5
+	// maxRouteAge is the length of the history of a group.
+	maxRouteAge = replayedRefreshCount*routing.PageRefreshInterval*5/4 + routing.NeighbourRefreshInterval + maxEvictionDelay
+)
+
+func (s *study) getLayout() directory.Layout { return directory.Layout(s.network.GenesisDepth) }
+
+// measureDistances returns what the landmark probes of p find: the least of three samples, which has little jitter.
+func (p *peer) measureDistances() (distances directory.Distances) {
+	s := p.study
+	for _, landmark := range s.landmarks {
+		other := s.peers[1+landmark.Index].profile
+		rtt := s.topology.RTT(p.profile.Site.Host, other.Site.Host) + (p.profile.Jitter+other.Jitter)/2
+		distances = append(distances, message.Distance{Location: landmark.Location, Milliseconds: uint16(rtt.Milliseconds() + 1)})
+	}
+	return distances
+}
+
+// claimLocation sets the location that the configurations give for p.
+func (p *peer) claimLocation() {
+	switch s := p.study; {
+	case !p.Address.IsValid():
+	case p.profile.Role == link.Colluder && adversary.SelectsTactic(s.attackPlan.Strategies, "false_location"):
+		p.Location = adversary.ChooseFalseLocation(s.network)
+	default:
+		p.Location = p.measureDistances().FindLocation()
+	}
+}
+
+// getNeighbourProof returns the route of g that a monitor of the same page held age ago.
+func (g *history) getNeighbourProof(age time.Duration) *ring.Proof {
+	return g.getProof(age + g.study.drawDuration(routing.NeighbourRefreshInterval) + g.study.drawDuration(maxEvictionDelay))
+}
+
+// replayRow returns the row of g that a long-running peer p holds now. It runs the product's votes on replies at the
+// product's intervals, from sources whose routes are as old as real ones. Each source colludes as often as a monitor does,
+// and then falsifies the row. Run measures the same for clients that send those requests.
+func (p *peer) replayRow(g *history, distances directory.Distances) directory.Page {
+	s, page := p.study, directory.Page{Prefix: g.prefix}
+	attack, colluderShare := s.scenario.Attack.Share, 0.0
+	if adversary.SelectsTactic(s.attackPlan.Strategies, "false_page") {
+		colluderShare = attack / (attack + (1-attack)*s.scenario.Network.NAT[string(link.Public)])
+	}
+	applyReply := func(age time.Duration, period uint64) {
+		request := page.BuildRequest(distances, uint16(s.random.Uint32()))
+		reply := directory.BuildReply(request, []message.Row{routing.BuildRow(g.getNeighbourProof(age), distances)})
+		if period > 0 {
+			reply = adversary.FalsifyPage(request, reply, p.link.Address().Addr(), period)
+		}
+		page.ApplyReply(reply, func(ring.Contact) bool { return true })
+	}
+	ages := []time.Duration{s.drawDuration(routing.PageRefreshInterval)}
+	for len(ages) < replayedRefreshCount {
+		ages = append(ages, ages[len(ages)-1]+routing.PageRefreshInterval*3/4+s.drawDuration(routing.PageRefreshInterval/2))
+	}
+	// The first download.
+	ages = append(ages, slices.Repeat(ages[len(ages)-1:], 2)...)
+	for _, age := range slices.Backward(ages) {
+		// After a false page, the peer asks another source at once. A few false rows stay until the next refresh.
+		for s.random.Float64() < colluderShare/2 {
+			applyReply(age, 1)
+		}
+		if s.random.Float64() < colluderShare/2 {
+			applyReply(age, adversary.FalseRowPeriod)
+		} else {
+			applyReply(age, 0)
+		}
+	}
+	return page
+}
+
+// loadRow gives the running peer p its row of target, or else of the group by which it reaches the section of target.
+func (p *peer) loadRow(target keyspace.Prefix) {
+	s, key := p.study, target.FirstKey()
+	layout, position := s.getLayout(), p.getPosition()
+	if section := layout.FindSection(key); !section.Contains(position) {
+		// The peer holds one page of that section.
+		page := layout.FindPage(position)
+		pageMask := page.Bits ^ page.Truncate(section.Length).Bits
+		key = keyspace.Prefix{Bits: section.Bits | pageMask | target.Bits<<page.Length>>page.Length}.FirstKey()
+	}
+	g, distances := s.getGroup(key), p.measureDistances()
+	if layout.HasOnePage() {
+		p.node.Router.Add(g.getProof(s.drawDuration(routing.RouteRefreshInterval)))
+	}
+	p.node.Router.RestoreDirectory(distances, p.replayRow(g, distances))
+}
+
+// getPosition returns a key of the range around which p holds its directory.
+func (p *peer) getPosition() keyspace.Key {
+	if p.group != nil {
+		return p.group.prefix.FirstKey()
+	}
+	return keyspace.Key(p.ID)
+}
+
+// loadState gives the member or bootstrap peer p what it would hold to answer m.
+func (p *peer) loadState(m message.Message) {
+	if p.group == nil {
+		return
+	}
+	var targets []keyspace.Prefix
+	switch m := m.(type) {
+	case *message.RouteRequest:
+		targets = append(targets, m.Target)
+	case *message.ReferralRequest:
+		targets = append(targets, m.Target)
+	case *message.EntryRequest:
+		targets = m.Targets
+	case *message.PageRequest:
+		bitCount := p.study.network.GenesisDepth - m.Page.Length
+		for index := range uint64(1) << bitCount {
+			targets = append(targets, m.Page.Extend(index, bitCount))
+		}
+	default:
+		return
+	}
+	p.group.advance()
+	own := p.group.getProof(0)
+	p.node.Router.Add(own)
+	slot, page := own.Config().FindSlot(p.ID), p.study.getLayout().FindPage(p.getPosition())
+	_, isPageRequest := m.(*message.PageRequest)
+	for _, target := range targets {
+		switch {
+		case p.group.prefix.Covers(target):
+		case slot >= 0 && own.Config().Monitors().Has(slot) && page.Covers(target):
+			p.node.Router.Add(p.study.getGroup(target.FirstKey()).getNeighbourProof(0))
+		case !isPageRequest:
+			p.loadRow(target)
+		}
+	}
+}
