@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"net/netip"
+
+	"pollen.example/pollen/internal/ring"
 )
 
 // Limits on what one network operator can register. They do not apply to loopback and private
@@ -27,6 +29,7 @@ type address struct {
 	index int
 	// subnet and block are nil for a local address.
 	subnet, block *usage
+	shard         ring.Shard
 }
 
 // usage counts what is registered inside one capped prefix.
@@ -80,7 +83,7 @@ func (r *Registry) acquireAddress(ip netip.Addr) *address {
 	prefix := getAddressPrefix(ip)
 	a := r.addressesByPrefix[prefix]
 	if a == nil {
-		a = &address{prefix: prefix, index: len(r.addresses)}
+		a = &address{prefix: prefix, index: len(r.addresses), shard: r.selectShard(GetShardKey(ip))}
 		if !isLocal(ip) {
 			a.subnet, a.block = r.acquireUsage(getSubnetPrefix(ip)), r.acquireUsage(getBlockPrefix(ip))
 		}

@@ -126,7 +126,7 @@ func TestListOfSmallRegistryHasEveryPeerInItsReserve(t *testing.T) {
 		f.addPeer(0, netip.MustParseAddr("127.0.0.1"))
 	}
 	samples := f.NewDraw(f.random).Take(CountListSamples(64), afterProbation)
-	list, candidates := ring.CandidateList{Size: 64}, ArrangeCandidates(samples, 64)
+	list, candidates := ring.CandidateList{Size: 64}, ArrangeCandidates(ListContacts(samples), 64)
 	reserve := map[identity.ID]bool{}
 	for _, candidate := range candidates[list.ReserveStart():] {
 		reserve[candidate.ID] = true

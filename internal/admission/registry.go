@@ -47,6 +47,8 @@ type Entry struct {
 	isAbandoned bool
 	// isSilent is set from a failed challenge until the next answer or renewal.
 	isSilent bool
+	// isRestored is set from RestoreLeases until the next renewal.
+	isRestored bool
 }
 
 // IsLive reports whether the peer holds this lease and has not left.
@@ -68,6 +70,7 @@ type Registry struct {
 	entries           []*Entry
 	seeds             seedSample
 	capacity          int
+	selectShard       func(key uint64) ring.Shard
 }
 
 // NewRegistry returns an empty registry that uses timing.Lease and timing.Probation.
@@ -75,6 +78,7 @@ func NewRegistry(timing ring.Timing) *Registry {
 	return &Registry{
 		timing:            timing,
 		capacity:          MaxEntries,
+		selectShard:       func(uint64) ring.Shard { return 1 },
 		entriesByID:       map[identity.ID]*Entry{},
 		addressesByPrefix: map[prefixKey]*address{},
 		usages:            map[prefixKey]*usage{},
@@ -83,6 +87,12 @@ func NewRegistry(timing ring.Timing) *Registry {
 
 // Find returns the latest entry of id, or nil.
 func (r *Registry) Find(id identity.ID) *Entry { return r.entriesByID[id] }
+
+// HasRegistered reports whether id has an entry that was not merely restored.
+func (r *Registry) HasRegistered(id identity.ID) bool {
+	entry := r.entriesByID[id]
+	return entry != nil && !entry.isRestored
+}
 
 // findAt returns the latest entry of id if it shares its sampling weight with ip, or else nil.
 func (r *Registry) findAt(id identity.ID, ip netip.Addr) *Entry {
@@ -111,7 +121,7 @@ func (r *Registry) Register(contact ring.Contact, source netip.AddrPort, now tim
 		entry.Contact = &contact
 	}
 	entry.Source, entry.expiresAt = source, now+r.timing.Lease
-	entry.isAbandoned, entry.isSilent = false, false
+	entry.isAbandoned, entry.isSilent, entry.isRestored = false, false, false
 	return entry, nil
 }
 

@@ -58,7 +58,7 @@ type Options struct {
 	Network *ring.Network
 	// Streams accept the peers whose UDP is blocked. They may be nil.
 	Streams env.Streams
-	// Key is the key of Network.Supervisor.
+	// Key is that of one of the supervisors of Network.
 	Key *identity.Key
 	// Store may be current, restored from a backup, or empty.
 	Store *store.Store
@@ -72,7 +72,7 @@ type Options struct {
 	OpenProbeSocket OpenProbeSocket
 }
 
-// Supervisor is the admission authority of one network.
+// Supervisor is an admission authority of one network.
 type Supervisor struct {
 	// Transport is exposed for its statistics.
 	Transport *transport.Endpoint
@@ -87,11 +87,16 @@ type Supervisor struct {
 	// updates is nil if the network is fixed.
 	updates *netupdate.Service
 
-	registry       *admission.Registry
-	gate           *admission.Gate
-	sampler        *sampler
-	registryCounts admission.RegistryCounts
-	refill         refill
+	registry *admission.Registry
+	gate     *admission.Gate
+	sampler  *sampler
+	// localCounts are those of the registry. registryCounts are the result of countPeers at the latest census.
+	localCounts, registryCounts admission.RegistryCounts
+	// pendingSamples holds the IDs of the requests of other supervisors that wait for challenges.
+	pendingSamples map[uint64]bool
+	cooperation
+	leaseSaving
+	refill refill
 	// formerCandidates are the peers of recent samples, the latest first.
 	formerCandidates []*ring.Contact
 
@@ -133,8 +138,8 @@ type Supervisor struct {
 // New restores the ring from options.Store and starts a Supervisor.
 func New(options Options) (*Supervisor, error) {
 	e, network := options.Env, options.Network
-	if options.Key.ID() != network.Supervisor.ID {
-		return nil, fmt.Errorf("supervisor key is %s, but the network file names %s", options.Key.ID(), network.Supervisor.ID)
+	if !network.IsSupervisor(options.Key.ID()) {
+		return nil, fmt.Errorf("supervisor key is %s, but the network file names %s and %d others", options.Key.ID(), network.Supervisor.ID, len(network.ExtraSupervisors))
 	}
 	if err := netupdate.LoadResets(options.Store, network, e.Logger()); err != nil {
 		return nil, err
@@ -143,7 +148,7 @@ func New(options Options) (*Supervisor, error) {
 		env: e, network: network, key: options.Key, store: options.Store,
 		registry: admission.NewRegistry(network.Timing), deliveries: newTaskQueue(e),
 		offload: options.Offload, verifying: map[netip.AddrPort]bool{},
-		sampledResets: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
+		pendingSamples: map[uint64]bool{}, sampledResets: map[keyspace.Prefix]bool{}, confirming: map[identity.ID]ring.Hash{},
 	}
 	if s.offload == nil {
 		s.offload = env.RunInline
@@ -158,6 +163,7 @@ func New(options Options) (*Supervisor, error) {
 	mux := new(rpc.Mux)
 	s.Transport.SetHandler(mux.Dispatch)
 	s.router = routing.New(e, s.Transport, mux, network, routing.Options{MaxRoutes: maxRoutes, OnLearn: s.learn})
+	s.applyLayout()
 	if err := s.restore(); err != nil {
 		return nil, err
 	}
@@ -178,6 +184,9 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handleOrderRequest)
 	rpc.Handle(mux, s.handleAddressRequest)
 	rpc.Handle(mux, s.handleResetRequest)
+	rpc.Handle(mux, s.handleStatusRequest)
+	rpc.Handle(mux, s.handleSampleRequest)
+	rpc.Handle(mux, s.handleSharedProof)
 	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
 	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
 	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)
@@ -195,18 +204,23 @@ func (s *Supervisor) reviewGroups() {
 	s.reviewGenesis()
 	s.reviewRelearning()
 	s.refreshSummaries()
+	if env.TryStartInterval(s.env, &s.polledAt, s.network.Timing.Heartbeat/pollsPerHeartbeat) {
+		s.pollRemotes()
+	}
+	s.reviewAssignments()
 	s.offerStore()
 	if !s.refill.isActive {
 		s.reviewResizes()
-		s.reviewLists()
 	}
+	s.reviewLists()
+	s.saveLeases()
 }
 
 func (s *Supervisor) reviewRegistry() {
 	s.registry.RemoveExpired(s.env.Now())
 	s.Transport.ForgetIdleLinks(s.network.Timing.Lease)
 	previous := s.registryCounts
-	s.registryCounts = s.registry.CountEntries(s.env.Now())
+	s.takeCensus()
 	s.reviewRefill(previous)
 	s.postponeMerges(previous.Population)
 	s.store.Sync(func() {})

@@ -32,10 +32,10 @@ func (s *Supervisor) setFormerCandidates(contacts []*ring.Contact) {
 	s.writeState(formerCandidatesStateName, wire.Func(s.codeFormerCandidates))
 }
 
-// recordSample puts entries, which were drawn for g, before the former candidates. Of the samples that fill a group,
+// recordSample puts contacts, which were drawn for g, before the former candidates. Of the samples that fill a group,
 // those of the first group suffice.
-func (s *Supervisor) recordSample(g *group, entries []*admission.Entry) {
-	if len(entries) >= s.network.GroupSize && g != s.groups[0] {
+func (s *Supervisor) recordSample(g *group, contacts []*ring.Contact) {
+	if len(contacts) >= s.network.GroupSize && g != s.groups[0] {
 		return
 	}
 	former := slices.Clone(s.formerCandidates)
@@ -45,11 +45,7 @@ func (s *Supervisor) recordSample(g *group, entries []*admission.Entry) {
 			return g.config().FindSlot(contact.ID) < 0 && slices.Contains(g.candidates, contact)
 		})
 	}
-	var contacts []*ring.Contact
-	for _, entry := range entries {
-		contacts = append(contacts, entry.Contact)
-	}
-	s.setFormerCandidates(append(contacts, former...))
+	s.setFormerCandidates(slices.Concat(contacts, former))
 }
 
 // fetchFormerCandidates adds the candidates in the lists that the members of g hold, which a restored store may lack.

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 )
 
@@ -28,22 +28,33 @@ func (s *Supervisor) IsGenesisBlocked() bool {
 
 func (s *Supervisor) reviewGenesis() {
 	now := s.env.Now()
-	if !s.genesis.isAllowed || s.IsGenesisBlocked() || s.genesis.isDrawing || s.registry.EntryCount() < s.network.GenesisPeers {
+	if !s.genesis.isAllowed || s.IsGenesisBlocked() || s.genesis.isDrawing {
+		return
+	}
+	peerCount := s.registry.EntryCount()
+	if s.network.IsSharded() {
+		peerCount = s.countPeers().LeaseCount
+	}
+	if peerCount < s.network.GenesisPeers {
 		return
 	}
 	if s.genesis.dueAt == 0 {
 		s.genesis.dueAt = now + genesisDelay
 	}
-	if now < s.genesis.dueAt || s.registry.CountEntries(now).LeaseCount < s.network.GenesisPeers {
+	if now < s.genesis.dueAt {
+		return
+	}
+	s.takeCensus()
+	if s.registryCounts.LeaseCount < s.network.GenesisPeers {
 		return
 	}
 	s.registry.EndProbation()
 	s.genesis.isDrawing = true
-	samples := make([][]*admission.Entry, 1<<s.network.GenesisDepth)
+	samples := make([][]*ring.Contact, 1<<s.network.GenesisDepth)
 	pendingCount := len(samples)
 	for index := range samples {
-		s.sampler.drawSample(s.network.GroupSize, func(drawn sample) {
-			samples[index] = drawn.entries
+		s.drawSample(s.network.GroupSize, message.SampleForGenesis, func(drawn sample) {
+			samples[index] = drawn.contacts
 			if pendingCount--; pendingCount == 0 {
 				s.genesis.isDrawing, s.genesis.dueAt = false, 0
 				s.createRing(samples)
@@ -53,15 +64,15 @@ func (s *Supervisor) reviewGenesis() {
 }
 
 // createRing creates one group from each sample, unless one is too small or a ring has appeared.
-func (s *Supervisor) createRing(samples [][]*admission.Entry) {
-	for _, entries := range samples {
-		if !s.genesis.isAllowed || len(entries) < max(1, min(s.network.GroupSize, s.network.GenesisPeers)) {
+func (s *Supervisor) createRing(samples [][]*ring.Contact) {
+	for _, contacts := range samples {
+		if !s.genesis.isAllowed || len(contacts) < max(1, min(s.network.GroupSize, s.network.GenesisPeers)) {
 			return
 		}
 	}
 	var configs []*ring.Config
-	for index, entries := range samples {
-		config := s.draftConfig(keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth), entries)
+	for index, contacts := range samples {
+		config := s.draftConfig(keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth), contacts)
 		config.Origin, config.Epoch = ring.OriginGenesis, 1
 		configs = append(configs, config)
 		s.writeState(groupStatePrefix+config.Prefix.String(), config)
@@ -70,7 +81,7 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 	s.removeGenesisMark()
 	s.store.MarkOriginal()
 	s.store.Sync(func() {
-		s.registryCounts = s.registry.CountEntries(s.env.Now())
+		s.takeCensus()
 		s.env.Logger().Info("ring created", "group_count", len(configs), "peer_count", s.registryCounts.PeerCount)
 		for _, config := range configs {
 			s.publishConfig(config)
@@ -78,12 +89,12 @@ func (s *Supervisor) createRing(samples [][]*admission.Entry) {
 	})
 }
 
-// draftConfig returns a configuration of entries without predecessors.
-func (s *Supervisor) draftConfig(prefix keyspace.Prefix, entries []*admission.Entry) *ring.Config {
+// draftConfig returns a configuration of contacts without predecessors.
+func (s *Supervisor) draftConfig(prefix keyspace.Prefix, contacts []*ring.Contact) *ring.Config {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix}, NetworkID: s.network.ID, ListNumber: s.allocateListNumber()}
 	config.SetOrderer(s.chooseOrderer(prefix))
-	for _, entry := range entries {
-		config.Members = append(config.Members, entry.Contact.ToMember())
+	for _, contact := range contacts {
+		config.Members = append(config.Members, contact.ToMember())
 	}
 	return config
 }
@@ -95,6 +106,7 @@ func (s *Supervisor) publishConfig(config *ring.Config) {
 		g.list, g.nextListAt, g.firstListNumber = nil, 0, config.ListNumber
 		g.health.isConfirmed = true
 		s.deliverToAll(g)
+		s.shareProof(g)
 	}
 }
 

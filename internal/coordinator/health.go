@@ -161,7 +161,7 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 
 func (s *Supervisor) getDiagnosis(g *group) Diagnosis {
 	switch {
-	case s.network.Supervisor.ID != s.key.ID() && !slices.Contains(s.network.PreviousSupervisorKeys, s.key.ID()):
+	case s.getIndex() < 0 && !slices.Contains(s.network.PreviousSupervisorKeys, s.key.ID()):
 		return Diagnosis{HealthUnavailable, "A newer revision of the network file has revoked the supervisor's key.",
 			"Restart the supervisor with that file and its key. Without them, run the three steps of: pollen network replace-key"}
 	case g.health.lastProbe == nil:

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"slices"
 
 	"pollen.example/pollen/internal/message"
@@ -91,7 +92,7 @@ func (s *Supervisor) startHealthProbes() {
 			return
 		}
 		s.prober.cursor = (s.prober.cursor + 1) % len(s.groups)
-		if g := s.groups[s.prober.cursor]; !g.health.isProbing && s.env.Now() >= g.health.nextProbeAt {
+		if g := s.groups[s.prober.cursor]; !g.health.isProbing && s.env.Now() >= g.health.nextProbeAt && s.isProbed(g) {
 			budget--
 			g.health.isProbing, g.health.nextProbeAt = true, s.env.Now()+s.network.Timing.Heartbeat
 			s.extendProbe(g, s.newHealthProbe(g), sampleSizes[0])
@@ -115,6 +116,10 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 			if s.prober.callCount--; err == nil {
 				if p.addReply(reply); isClientEntry(p.config, slot, contact) {
 					p.entryCount++
+				}
+				s.contactedAt = s.env.Now()
+				if bytes.HasPrefix(g.proof.Signature[:], reply.SignaturePrefix[:]) {
+					g.countersignedAt = s.env.Now()
 				}
 				s.refill.noteResponse(p.config.Members[slot].ID, reply, s.env.Now())
 				s.peerClocks.addSample(reply.UnixMilliseconds, s.env.Now())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
@@ -176,7 +177,11 @@ func (s *Supervisor) answerAnnouncement(request *rpc.Request, announcement *mess
 		return
 	}
 	g := overlapping[index]
+	s.shareProof(g)
 	assignment := &message.Assignment{Proof: g.proof}
+	if g.signer != (identity.ID{}) && !s.isSigner(g) {
+		assignment.Signer = new(g.signer)
+	}
 	if slot := g.config().FindSlot(request.From); slot >= 0 {
 		if g.config().Ref == announced.Ref {
 			g.announcedAt = s.env.Now()

@@ -7,6 +7,8 @@ import (
 
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
 )
@@ -31,8 +33,8 @@ type listing struct {
 	// list has no Candidates. They are in candidates, which shares the contacts of the registry.
 	list       *ring.CandidateList
 	candidates []*ring.Contact
-	// shortSample holds the entries of list if they are fewer than two full groups.
-	shortSample []*admission.Entry
+	// shortSample holds the peers of list if they are fewer than two full groups.
+	shortSample []*ring.Contact
 	// sizeAtExtension is the size that the group had when list was signed, if list names former candidates. Otherwise it is zero.
 	sizeAtExtension int
 	// firstListNumber is set for a configuration that the supervisor created. Its first list
@@ -70,15 +72,43 @@ func (s *Supervisor) staggerLists() {
 
 // reviewLists starts the builds that are due, the most overdue first.
 func (s *Supervisor) reviewLists() {
-	if s.adjustTaskRate(); env.IsRecent(s.refill.sampleFailedAt, s.env.Now(), failedSampleBackoff) {
+	s.adjustTaskRate()
+	if env.IsRecent(s.refill.sampleFailedAt, s.env.Now(), failedSampleBackoff) {
 		return
 	}
-	due := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return g.isBuilding || !s.isListDue(g) })
+	due := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return g.isBuilding || !s.maySignList(g) || !s.isListDue(g) })
 	slices.SortStableFunc(due, func(a, b *group) int { return cmp.Compare(a.nextListAt, b.nextListAt) })
 	for _, g := range due {
 		if s.buildCount < maxPendingBuilds && len(s.sampler.queue.waiting) < maxWaitingChallenges {
 			s.buildList(g)
 		}
+	}
+}
+
+// maySignList reports whether the supervisor is the signer of g, or stands in for one with its saved leases.
+func (s *Supervisor) maySignList(g *group) bool {
+	if s.refill.isActive {
+		return s.isRefillingFromSavedLeases() && g.signer == identity.ID{} && g.prober == s.key.ID() && isListUrgent(g)
+	}
+	return s.isSigner(g)
+}
+
+// isListUrgent reports whether g will soon refuse writes without a new list, or may lack one for its recovery, as after the
+// revocation of a key.
+func isListUrgent(g *group) bool {
+	isDepleted := g.config().ReplacementCount >= earlyRenewalCount
+	if g.list == nil {
+		return isDepleted || g.health.diagnosis.Health == HealthUnavailable
+	}
+	return isDepleted && g.config().ListNumber >= g.list.Number
+}
+
+// followRemoteList postpones the next list of g if its configuration next has used one of another supervisor. So a takeover
+// keeps the schedule, and two signers together end no more terms than one.
+func (s *Supervisor) followRemoteList(g *group, next *ring.Config) {
+	if !s.isAlone() && next.ListNumber > g.config().ListNumber && (g.list == nil || next.ListNumber > g.list.Number) {
+		g.list, g.candidates, g.shortSample = nil, nil, nil
+		g.nextListAt = s.env.Now() + env.AddJitter(s.env, s.network.Timing.ListInterval)
 	}
 }
 
@@ -91,14 +121,11 @@ func (s *Supervisor) isListDue(g *group) bool {
 		return false
 	case g.list != nil && g.hasCurrentOrder() && g.list.Number > config.ListNumber && age < unusedListHeartbeats*timing.Heartbeat:
 		return false
-	case now >= g.nextListAt:
+	case now >= g.nextListAt, isListUrgent(g):
 		return true
 	case g.list == nil:
-		// After the revocation of a key, the group has no list for its recovery.
-		return config.ReplacementCount >= earlyRenewalCount || g.health.diagnosis.Health == HealthUnavailable
+		return g.order != ring.ResizeNone && !s.isAlone()
 	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number:
-		return true
-	case config.ListNumber == g.list.Number && config.ReplacementCount >= earlyRenewalCount:
 		return true
 	case g.shortSample == nil:
 		// The group must shrink if a census after the list has found too few peers.
@@ -111,15 +138,18 @@ func (s *Supervisor) isListDue(g *group) bool {
 // isShortListStale reports whether the list of a small network is too large for the peers that remain,
 // or lacks enough new peers to matter. Each list ends terms, so it costs an epoch and several copies.
 func (s *Supervisor) isShortListStale(g *group, age time.Duration) bool {
-	now := s.env.Now()
-	if s.registry.CountEntries(now).PeerCount < int(g.list.Size) {
+	counts := s.countPeers()
+	if counts.PeerCount < int(g.list.Size) {
 		return true
 	}
 	isFull := int(g.list.Size) == s.network.GroupSize
 	if isFull && age <= s.network.Timing.Heartbeat {
 		return false
 	}
-	sampledCount, missingCount := s.registry.CompareSample(g.shortSample, now)
+	sampledCount, missingCount := len(g.shortSample), counts.EligibleCount-len(g.shortSample)
+	if !s.network.IsSharded() {
+		sampledCount, missingCount = s.registry.CompareSample(g.shortSample, s.env.Now())
+	}
 	return sparesPerMissingPeer*missingCount > max(0, sampledCount-s.network.GroupSize)
 }
 
@@ -127,13 +157,13 @@ func (s *Supervisor) buildList(g *group) {
 	g.isBuilding = true
 	s.buildCount++
 	startedAt := s.env.Now()
-	s.sampler.drawSample(admission.CountListSamples(s.network.GroupSize), func(drawn sample) {
-		isShort := len(drawn.entries) < g.config().Size()
+	s.drawSample(admission.CountListSamples(s.network.GroupSize), message.SampleForList, func(drawn sample) {
+		isShort := len(drawn.contacts) < g.config().Size()
 		if probe := g.health.lastProbe; isShort && probe != nil && probe.lacksSurvivors() {
 			// The group is lost or cut off. Lists would only rotate a large ring onto the few peers that the supervisor reaches.
-			drawn.entries = nil
+			drawn.contacts = nil
 		}
-		if isShort && len(drawn.entries) > 0 && g.list == nil {
+		if isShort && len(drawn.contacts) > 0 && g.list == nil {
 			s.fetchFormerCandidates(g, func() { s.finishList(g, drawn, startedAt) })
 		} else {
 			s.finishList(g, drawn, startedAt)
@@ -149,12 +179,12 @@ func (s *Supervisor) finishList(g *group, drawn sample, startedAt time.Duration)
 		s.noteFailedSample(drawn.drawnCount - drawn.answerCount)
 		return
 	}
-	if len(drawn.entries) == 0 || s.refill.isActive || s.groups.find(g.prefix()) != g {
+	if len(drawn.contacts) == 0 || !s.maySignList(g) || s.groups.find(g.prefix()) != g {
 		return
 	}
-	s.recordSample(g, drawn.entries)
+	s.recordSample(g, drawn.contacts)
 	s.scheduleNextList(g, startedAt)
-	s.signList(g, drawn.entries)
+	s.signList(g, drawn.contacts)
 	s.deliverList(g)
 }
 
@@ -168,14 +198,14 @@ func (s *Supervisor) scheduleNextList(g *group, startedAt time.Duration) {
 	}
 }
 
-func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
-	size := min(s.network.GroupSize, len(entries))
+func (s *Supervisor) signList(g *group, contacts []*ring.Contact) {
+	size := min(s.network.GroupSize, len(contacts))
 	number := g.firstListNumber
-	if number == 0 || number != g.config().ListNumber {
+	if number == 0 || number != g.config().ListNumber || !s.isOwnListNumber(number) {
 		number = s.allocateListNumber()
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order}
-	g.candidates = admission.ArrangeCandidates(entries, size)
+	g.candidates = admission.ArrangeCandidates(contacts, size)
 	s.extendReserve(g)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare
@@ -184,8 +214,8 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 	signed.Sign(s.network.ID, s.key)
 	g.list.Signature = signed.Signature
 	g.firstListNumber, g.shortSample = 0, nil
-	if len(entries) < 2*s.network.GroupSize {
-		g.shortSample = entries
+	if len(contacts) < 2*s.network.GroupSize {
+		g.shortSample = contacts
 	}
 	s.counters.Lists++
 }
@@ -194,6 +224,14 @@ func (s *Supervisor) signList(g *group, entries []*admission.Entry) {
 // a number that is already in use.
 func (s *Supervisor) allocateListNumber() uint64 {
 	s.lastListNumber = max(s.lastListNumber+1, uint64(max(0, s.env.WallTime().UnixMilli())))
+	for !s.isOwnListNumber(s.lastListNumber) {
+		s.lastListNumber++
+	}
 	s.writeState(listNumberStateName, wire.Func(s.codeListNumber))
 	return s.lastListNumber
+}
+
+// isOwnListNumber keeps two supervisors from giving one number to different lists, on which a group could not agree.
+func (s *Supervisor) isOwnListNumber(number uint64) bool {
+	return s.isAlone() || number%ring.MaxSupervisors == uint64(max(0, s.getIndex()))
 }

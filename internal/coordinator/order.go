@@ -127,6 +127,8 @@ func (s *Supervisor) consentToRecovery(request *ring.RecoveryRequest, onDone fun
 func (s *Supervisor) checkPlan(request *ring.RecoveryRequest, plan *ring.Succession) error {
 	orderers, arbiter := plan.Orderers(), s.findArbiter(plan.Config.Prefix)
 	switch err := s.checkOrderers(orderers); {
+	case errors.Is(err, ErrOtherSupervisor):
+		return fmt.Errorf("%w; run the command there", err)
 	case errors.Is(err, ErrNoOrderer):
 		return fmt.Errorf("%w; restart its missing members, or use \"pollen ring reset\"", err)
 	case orderers.IncludesArbiter() && plan != &request.Succession:

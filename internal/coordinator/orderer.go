@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -15,8 +16,10 @@ const storeIDStateName = "supervisor/store-id"
 
 var (
 	// ErrNoOrderer means that the party which may order the recovery has lost its state.
-	ErrNoOrderer     = errors.New("nobody may order a recovery of the range")
-	errNeedsOperator = errors.New("the group has not named its orderer since the upgrade")
+	ErrNoOrderer = errors.New("nobody may order a recovery of the range")
+	// ErrOtherSupervisor means that the range names another supervisor for its recovery.
+	ErrOtherSupervisor = errors.New("another supervisor orders the recoveries of the range")
+	errNeedsOperator   = errors.New("the group has not named its orderer since the upgrade")
 )
 
 // ordering is the supervisor's identity as an orderer.
@@ -24,6 +27,8 @@ type ordering struct {
 	storeID ring.StoreID
 	// offeredAt is when the last range was last asked to name storeID.
 	offeredAt time.Duration
+	// namedAt is the latest review at which that range named storeID.
+	namedAt time.Duration
 }
 
 // loadStoreID draws a new ID unless the store has every order that was signed under its present one. Changes become
@@ -58,7 +63,11 @@ func (s *Supervisor) offerStore() {
 	named, _ := config.Orderer()
 	// Fewer than a quorum would start one agreement after another.
 	lacksQuorum := probe != nil && probe.isFull() && probe.answerCount < config.Quorum()
-	if named.Store == s.storeID || !ring.ShouldNameSupervisor(config.Prefix) || lacksQuorum {
+	if named.Store == s.storeID {
+		s.namedAt = s.env.Now()
+		return
+	}
+	if !ring.ShouldNameSupervisor(config.Prefix) || lacksQuorum || !s.shouldReplaceStore(g, named.Store) {
 		return
 	}
 	if env.TryStartInterval(s.env, &s.offeredAt, s.network.Timing.Heartbeat/4) {
@@ -67,9 +76,49 @@ func (s *Supervisor) offerStore() {
 	}
 }
 
+// shouldReplaceStore reports whether the supervisor takes the orders of g over from named. Nobody can recover the handoff
+// between two stores, so a supervisor that works keeps them.
+func (s *Supervisor) shouldReplaceStore(g *group, named ring.StoreID) bool {
+	if s.isAlone() {
+		return true
+	}
+	var answeredAt time.Duration
+	for _, remote := range s.remotes {
+		if remote.status == nil && !remote.isDown() {
+			return false
+		}
+		if remote.status == nil || remote.status.Store != named {
+			continue
+		}
+		if remote.isUp() && (remote.status.CanSign || remote.status.IsRefilling) {
+			return false
+		}
+		answeredAt = remote.answeredAt
+	}
+	// Two supervisors that reach the group but not each other would take turns for ever.
+	isContested := answeredAt < s.namedAt && env.IsRecent(s.namedAt, s.env.Now(), s.network.Timing.ListInterval)
+	return cmp.Or(g.signer, g.prober) == s.key.ID() && !isContested
+}
+
+// findRemoteOrderer returns the other supervisor that must consent for orderers.
+func (s *Supervisor) findRemoteOrderer(orderers ring.Orderers) (orderer ring.Contact, found bool) {
+	if !orderers.IncludesOtherStore(s.storeID) {
+		// Only one supervisor may order for a configuration that names nobody.
+		return s.network.Supervisor, orderers.HasUnnamed && s.getIndex() != 0
+	}
+	named := s.listRemotes(func(r *remoteSupervisor) bool { return r.status != nil && !orderers.IncludesOtherStore(r.status.Store) })
+	if len(named) == 0 {
+		return ring.Contact{}, false
+	}
+	return named[0], true
+}
+
 // checkOrderers returns nil if all of orderers still have their state, and need no command of the operator.
 func (s *Supervisor) checkOrderers(orderers ring.Orderers) error {
+	remote, isRemote := s.findRemoteOrderer(orderers)
 	switch {
+	case isRemote:
+		return fmt.Errorf("%w: the one at %s", ErrOtherSupervisor, remote.Address)
 	case orderers.IncludesOtherStore(s.storeID):
 		return fmt.Errorf("%w: it names a store of the supervisor that was lost or replaced by a copy", ErrNoOrderer)
 	case orderers.IncludesOtherArbiter(s.network):
@@ -89,6 +138,8 @@ func (s *Supervisor) adviseOnOrderers(g *group, p *healthProbe, orderers ring.Or
 	switch err := s.checkOrderers(orderers); {
 	case p.answerCount < p.config.MinPromises():
 		return ""
+	case errors.Is(err, ErrOtherSupervisor):
+		return fmt.Sprintf("Follow the advice elsewhere, since %v. Restart that one if it is down.", err)
 	case errors.Is(err, ErrNoOrderer):
 		return fmt.Sprintf(format, err, fmt.Sprintf("reset '%s' --members-gone", g.prefix()))
 	case orderers.IncludesArbiter() && arbiter != nil && arbiter.health.diagnosis.Health == HealthUnavailable:

@@ -47,6 +47,7 @@ func computeTaskRate(neededRate float64, loadDelay time.Duration) ratelimit.Rate
 
 func (s *Supervisor) adjustTaskRate() {
 	neededRate := float64(len(s.groups)*admission.CountListSamples(s.network.GroupSize)) / s.network.Timing.ListInterval.Seconds()
+	neededRate /= float64(1 + len(s.listRemotes((*remoteSupervisor).isUp)))
 	rate := computeTaskRate(neededRate, s.Transport.GetLoadDelay())
 	s.sampler.queue.rate, s.deliveries.rate = rate, rate
 }

@@ -33,6 +33,8 @@ type refill struct {
 	// exclusions is charged with the peers that failed samples have excluded until their next renewal.
 	exclusions     ratelimit.Bucket
 	sampleFailedAt time.Duration
+	// savedLeasesEndAt is when the leases from before a restart expire, or zero.
+	savedLeasesEndAt time.Duration
 }
 
 func (r *refill) noteRegistration(now time.Duration) {
@@ -62,6 +64,7 @@ func (s *Supervisor) noteFailedSample(failureCount int) {
 	s.refill.exclusions.Charge(now, window*time.Duration(excludedShareDivisor*failureCount)/time.Duration(max(1, s.registryCounts.Population)))
 	if s.refill.exclusions.GetBacklog(now) >= window {
 		s.startRefill("most challenges failed")
+		s.refill.savedLeasesEndAt = 0
 	}
 }
 
@@ -70,6 +73,10 @@ func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {
 		s.startRefill("most leases ended")
 	}
 	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.registryCounts.Population
+	if s.network.IsSharded() && s.localCounts.Weight == 0 && s.registryCounts.PeerCount > 0 {
+		// The shards of this supervisor may be empty.
+		s.refill.noteRegistration(s.contactedAt)
+	}
 	elapsed := s.env.Now() - s.refill.firstRegistrationAt
 	// Peers that know the supervisor have all registered after half a lease. Without a known group, nobody can be probed.
 	hadTimeToRegister, isOverdue := elapsed > s.network.Timing.Lease/2, elapsed >= maxDepletedLists*s.network.Timing.ListInterval

@@ -41,6 +41,7 @@ func (s *Supervisor) handleRegistration(request *rpc.Request, registration *mess
 	}
 	s.registry.Find(request.From).SetBuild(registration.Build)
 	s.counters.Registrations++
+	s.contactedAt = s.env.Now()
 	s.refill.noteRegistration(s.env.Now())
 	if registration.Proof != nil {
 		s.verifyAndLearn(s.offload, request, registration.Proof, func() {})

@@ -19,10 +19,10 @@ type relearning struct {
 
 // grantWriteLease refuses while the store may lack a reset. The registrations during the relearning bring it, because
 // each message carries its sender's number of resets. A store without a ring may have been left for a copy that has
-// one.
+// one. No loader waits for a supervisor that was removed.
 func (s *Supervisor) grantWriteLease() message.WriteLeaseReply {
 	knowsResets := s.relearning == nil && !s.genesis.isAllowed || s.hasResetWholeRing
-	return message.WriteLeaseReply{IsGranted: knowsResets, LastReset: s.network.Resets.GetLastNumber()}
+	return message.WriteLeaseReply{IsGranted: knowsResets && s.getIndex() >= 0, LastReset: s.network.Resets.GetLastNumber()}
 }
 
 func (s *Supervisor) handleWriteLeaseRequest(request *rpc.Request, _ *message.WriteLeaseRequest) {
@@ -41,21 +41,32 @@ func (s *Supervisor) reviewRelearning() {
 	}
 	r.pauses.Mark(s.env)
 	switch {
-	case r.reachedAt == 0 && s.registry.EntryCount() > 0 && slices.ContainsFunc(s.groups, s.hasRegisteredMembers):
+	case r.reachedAt == 0 && s.isReachedByInformedProcess():
 		r.reachedAt = now
 	case r.reachedAt != 0 && now-r.reachedAt >= s.network.Timing.Lease/2:
-		s.relearning, s.ringLearnedAt = nil, now
-		s.store.SetState(relearningStateName, nil)
+		s.endRelearning()
 	}
 }
 
-// hasRegisteredMembers reports whether more than FaultLimit members of g are registered.
+func (s *Supervisor) endRelearning() {
+	s.relearning, s.ringLearnedAt = nil, s.env.Now()
+	s.store.SetState(relearningStateName, nil)
+}
+
+// isReachedByInformedProcess reports whether a group has registered, or a supervisor answers that knows the resets.
+func (s *Supervisor) isReachedByInformedProcess() bool {
+	informed := s.listRemotes(func(r *remoteSupervisor) bool { return r.isUp() && r.status.GrantsLeases })
+	return len(informed) > 0 || s.registry.EntryCount() > 0 && slices.ContainsFunc(s.groups, s.hasRegisteredMembers)
+}
+
+// hasRegisteredMembers reports whether more than FaultLimit members of g are registered, or the share of those that
+// one supervisor can expect.
 func (s *Supervisor) hasRegisteredMembers(g *group) bool {
 	config, registeredCount := g.config(), 0
 	for _, member := range config.Members {
-		if s.registry.Find(member.ID) != nil {
+		if s.registry.HasRegistered(member.ID) {
 			registeredCount++
 		}
 	}
-	return registeredCount > config.FaultLimit()
+	return registeredCount*s.network.CountSupervisors() > config.FaultLimit()*s.network.GetShardSize()
 }

@@ -123,23 +123,31 @@ func (s *Supervisor) findResetEra(prefix keyspace.Prefix) (uint16, error) {
 
 // sampleFirstConfig runs onDone with a draft, unless a sample of prefix is in progress: that request was a retransmission.
 func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring.Config, error)) {
-	hasServingGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < s.network.Resets.GetLastNumber() })
-	if !s.maySampleForReset(hasServingGroup) {
+	if !s.prepareResetSample() {
 		onDone(nil, errRefilling)
 		return
-	}
-	if s.hasResetWholeRing {
-		// A registry that is complete enough for the groups is so for their lists, without which none can be recovered.
-		s.endRefill()
 	}
 	if s.sampledResets[prefix] {
 		return
 	}
 	s.sampledResets[prefix] = true
-	s.sampler.drawRunning(s.network.GroupSize, func(drawn sample) {
+	s.drawSample(s.network.GroupSize, message.SampleForReset, func(drawn sample) {
 		delete(s.sampledResets, prefix)
 		onDone(s.draftFirstConfig(prefix, drawn))
 	})
+}
+
+// prepareResetSample reports whether the registry is complete enough for the groups of the latest reset.
+func (s *Supervisor) prepareResetSample() bool {
+	hasServingGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < s.network.Resets.GetLastNumber() })
+	if !s.maySampleForReset(hasServingGroup) {
+		return false
+	}
+	if s.hasResetWholeRing {
+		// It is then so for their lists too, without which none can be recovered.
+		s.endRefill()
+	}
+	return true
 }
 
 // maySampleForReset reports whether the registry is complete. A refill ends only beside serving groups, whose members can be probed.
@@ -153,7 +161,7 @@ func (s *Supervisor) draftFirstConfig(prefix keyspace.Prefix, drawn sample) (*ri
 	if err != nil {
 		return nil, err
 	}
-	config := s.draftConfig(prefix, drawn.entries)
+	config := s.draftConfig(prefix, drawn.contacts)
 	config.Origin, config.Era, config.Epoch = ring.OriginReset, era, 1
 	config.Generation = s.network.Resets.FindLatest(prefix).GetFirstGeneration()
 	config.SetLoading(true)
@@ -194,6 +202,9 @@ func (s *Supervisor) startFirstConfig(draft *ring.Config) (*ring.Proof, error) {
 		}
 	}
 	s.learnConfig(draft)
+	if g := s.groups.find(draft.Prefix); g != nil {
+		s.shareProof(g)
+	}
 	return ring.Countersign(s.key, draft), nil
 }
 

@@ -46,19 +46,22 @@ func (s *Supervisor) reviewResizes() {
 		return
 	}
 	s.ordersReviewedAt = s.env.Now()
-	openCount, hasPreparedMerge := 0, false
+	openCount, signedCount, hasPreparedMerge := 0, 0, false
 	for _, g := range s.groups {
+		if s.isSigner(g) {
+			signedCount++
+		}
 		s.updatePressure(g)
 		hasPreparedMerge = hasPreparedMerge || g.config().MergePrepared
 	}
 	for _, g := range s.groups {
-		if s.updateOrder(g, hasPreparedMerge && s.isCommittedToMerge(g)); s.isOrderInProgress(g) {
+		if s.updateOrder(g, hasPreparedMerge && s.isSigner(g) && s.isCommittedToMerge(g)); s.isOrderInProgress(g) {
 			openCount++
 		}
 	}
 	countPeerSlots := sync.OnceValue(s.groups.countPeerSlots)
 	for _, g := range s.groups {
-		limit := max(1, len(s.groups)/groupsPerOrder)
+		limit := max(1, signedCount/groupsPerOrder)
 		if g.pressure == ring.ResizeMerge {
 			limit = max(limit, minMergingGroups)
 		}
@@ -100,6 +103,9 @@ func (s *Supervisor) computePressure(g *group) ring.Resize {
 	canSplit := depth < ring.MaxDepth && g.config().Size() == s.network.GroupSize
 	isOversized := g.exceedsFill(splitFill) && 2*slotsPerPeer <= maxSlotsPerPeer && s.registryCounts.Population >= 2*s.network.GroupSize
 	switch {
+	case !s.isSigner(g):
+		// Only the signer hears how much the range holds.
+		return ring.ResizeNone
 	case canSplit && (slotsPerPeer < splitSlotsPerPeer || isOversized):
 		return ring.ResizeSplit
 	case depth > 0 && slotsPerPeer > mergeSlotsPerPeer && (slotsPerPeer > 2*maxSlotsPerPeer || !g.exceedsFill(splitFill/4)):

@@ -18,9 +18,9 @@ type probeResponse struct {
 	at     time.Duration
 }
 
-// noteResponse ignores a member that resigns, which does not try to register.
+// noteResponse ignores a member that does not try to register here.
 func (r *refill) noteResponse(member identity.ID, reply *message.VoteProbeReply, now time.Duration) {
-	if r.isActive && !reply.IsResigning {
+	if r.isActive && !reply.IsResigning && !reply.UsesOtherSupervisors {
 		r.responses = append(r.responses[max(0, len(r.responses)+1-maxResponses):], probeResponse{member, now})
 	}
 }
@@ -34,7 +34,7 @@ func (s *Supervisor) lacksRunningPeers(isOverdue bool) bool {
 	r.responses = slices.DeleteFunc(r.responses, func(response probeResponse) bool { return s.env.Now()-response.at > s.network.Timing.Lease })
 	unregisteredCount := 0
 	for _, response := range r.responses {
-		if s.registry.Find(response.member) == nil {
+		if !s.registry.HasRegistered(response.member) {
 			unregisteredCount++
 		}
 	}

@@ -10,13 +10,12 @@ import (
 	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // loseMembersAfterARevocation revokes the supervisor's key in a ring of 16 groups of 8, and kills lostCount members of the
 // last one, whose list comes last. It returns the prefix of that group.
-func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, keyspace.Prefix) {
+func loseMembersAfterARevocation(t *testing.T, lostCount int, isCopy bool) (*testNetwork, keyspace.Prefix) {
 	c := newCluster(t, 128, 4)
 	c.Parameters.Timing.ResizeDelay, c.Parameters.Timing.ListInterval, c.Parameters.Timing.Lease = 24*time.Hour, time.Hour, 5*time.Minute
 	c.AddPeers(128)
@@ -24,7 +23,10 @@ func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, key
 	c.RunFor(30 * time.Second)
 	c.SupervisorKey = makeKey(9999)
 	c.Parameters.Supervisor.ID = c.SupervisorKey.ID()
-	c.RestoreSupervisor(c.SupervisorDisk.Snapshot())
+	if isCopy {
+		c.SupervisorDisk.RestoreFiles(c.SupervisorDisk.Snapshot())
+	}
+	c.RestartSupervisor()
 	for _, p := range c.Peers {
 		p.Groups.DropRevokedLists()
 	}
@@ -37,10 +39,11 @@ func loseMembersAfterARevocation(t *testing.T, lostCount int) (*testNetwork, key
 	return c, config.Prefix
 }
 
+// A copy of the directory does not use its saved leases.
 func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	c, prefix := loseMembersAfterARevocation(t, 5)
+	c, prefix := loseMembersAfterARevocation(t, 5, true)
 	recoverFromFewest := func(prefix keyspace.Prefix, onDone func(ring.Ref, error)) { c.Supervisor.Recover(prefix, 3, onDone) }
 	_, recoveryErr := c.runAction(recoverFromFewest, prefix)
 	require.ErrorIs(t, recoveryErr, coordinator.ErrNotStalled)
@@ -55,11 +58,9 @@ func TestRecoveryThatLacksAListSaysSoAndSucceedsLater(t *testing.T) {
 func TestMajorityIsRecoveredWithinAMinuteAfterARevocation(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	c, prefix := loseMembersAfterARevocation(t, 3)
+	c, prefix := loseMembersAfterARevocation(t, 3, false)
 	isRecovered := func() bool {
 		return slices.ContainsFunc(c.Supervisor.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix == prefix && proof.Config().Generation > 0 })
 	}
-	startedAt := c.Now()
-	c.WaitUntil(5*time.Minute, isRecovered)
-	knownbug.ExpectMiss(t, "time until the recovery", c.Now()-startedAt, 30*time.Second, 3*time.Minute)
+	c.WaitUntil(30*time.Second, isRecovered)
 }

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -32,10 +33,15 @@ type sampler struct {
 
 // sample is the result of one draw.
 type sample struct {
-	// entries answered their challenge. They are in the order drawn, whatever their latency.
-	entries []*admission.Entry
+	// contacts answered their challenge. They are in the order drawn, whatever their latency.
+	contacts []*ring.Contact
 	// drawnCount and answerCount include the surplus.
 	drawnCount, answerCount int
+}
+
+// hasFailed reports whether most challenges have failed, after a large round with roundSize of them.
+func (s sample) hasFailed(roundSize int) bool {
+	return roundSize > 2*ring.MaxGroupSize && 2*s.answerCount < s.drawnCount
 }
 
 func newSampler(e env.Env, t rpc.Transport, registry *admission.Registry) *sampler {
@@ -45,42 +51,30 @@ func newSampler(e env.Env, t rpc.Transport, registry *admission.Registry) *sampl
 	}
 }
 
-// drawSample calls onDone, never before it returns, with count distinct entries, or with fewer
-// if the registry has no more that answer, or if most of a large round do not.
-func (s *sampler) drawSample(count int, onDone func(sample)) {
-	s.drawAnswering(count, (*admission.Entry).HasFreshAnswer, onDone)
-}
-
-// drawRunning is drawSample without the reuse of recent answers, for a time when many peers may just have failed.
-func (s *sampler) drawRunning(count int, onDone func(sample)) {
-	s.drawAnswering(count, func(*admission.Entry, time.Duration) bool { return false }, onDone)
-}
-
-// answerCheck reports whether an entry needs no challenge at now.
-type answerCheck func(entry *admission.Entry, now time.Duration) bool
-
-func (s *sampler) drawAnswering(count int, hasAnswer answerCheck, onDone func(sample)) {
+// drawLocally is Supervisor.drawSample for a registry that holds all peers.
+func (s *sampler) drawLocally(count int, purpose message.SamplePurpose, onDone func(sample)) {
 	draw := s.registry.NewDraw(s.env.Random())
+	var entries []*admission.Entry
 	var result sample
 	var runRound func(round int)
 	runRound = func(round int) {
-		batch := draw.Take(count-len(result.entries)+count/surplusDivisor, s.env.Now())
-		s.challengeAll(batch, hasAnswer, func(answered []*admission.Entry) {
-			result.entries = append(result.entries, answered...)
-			result.drawnCount, result.answerCount = result.drawnCount+len(batch), len(result.entries)
-			hasFailed := len(batch) > 2*ring.MaxGroupSize && 2*result.answerCount < result.drawnCount
-			if len(result.entries) < count && len(batch) > 0 && round < maxSampleRounds && !hasFailed {
+		batch := draw.Take(count-len(entries)+count/surplusDivisor, s.env.Now())
+		s.challengeAll(batch, purpose, func(answered []*admission.Entry) {
+			entries = append(entries, answered...)
+			result.drawnCount, result.answerCount = result.drawnCount+len(batch), len(entries)
+			if len(entries) < count && len(batch) > 0 && round < maxSampleRounds && !result.hasFailed(len(batch)) {
 				runRound(round + 1)
 				return
 			}
-			result.entries = result.entries[:min(count, len(result.entries))]
+			result.contacts = admission.ListContacts(entries[:min(count, len(entries))])
 			onDone(result)
 		})
 	}
 	runRound(1)
 }
 
-func (s *sampler) challengeAll(entries []*admission.Entry, hasAnswer answerCheck, onDone func(answered []*admission.Entry)) {
+// challengeAll reuses recent answers, except for a reset, before which many peers may just have failed.
+func (s *sampler) challengeAll(entries []*admission.Entry, purpose message.SamplePurpose, onDone func(answered []*admission.Entry)) {
 	hasAnswered, pendingCount := make([]bool, len(entries)), 1
 	finishOne := func() {
 		if pendingCount--; pendingCount > 0 {
@@ -95,7 +89,8 @@ func (s *sampler) challengeAll(entries []*admission.Entry, hasAnswer answerCheck
 		onDone(answered)
 	}
 	for index, entry := range entries {
-		if hasAnswered[index] = hasAnswer(entry, s.env.Now()); !hasAnswered[index] {
+		hasAnswered[index] = purpose != message.SampleForReset && entry.HasFreshAnswer(s.env.Now())
+		if !hasAnswered[index] {
 			pendingCount++
 			s.challenge(entry, func(isAnswered bool) {
 				hasAnswered[index] = isAnswered

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -77,7 +78,7 @@ func TestListStaysValidWhenItsCandidatesChangeTheirContacts(t *testing.T) {
 	_, s := startLargeRing(t, 1)
 	s.registry.EndProbation()
 	entries := s.registry.NewDraw(s.env.Random()).Take(2, s.env.Now())
-	s.signList(s.groups[0], entries)
+	s.signList(s.groups[0], admission.ListContacts(entries))
 	for index, contact := range []ring.Contact{*entries[0].Contact, {ID: entries[1].Contact.ID, Address: entries[1].Source}} {
 		_, err := s.registry.Register(contact, entries[index].Source, s.env.Now())
 		require.NoError(t, err)
@@ -98,7 +99,7 @@ func TestLinksOfDepartedPeersAreForgotten(t *testing.T) {
 
 func TestMostOverdueListsAreBuiltFirstAndFewAtATime(t *testing.T) {
 	_, s := startLargeRing(t, 9)
-	s.registry.EndProbation()
+	s.endRefill()
 	for index, g := range s.groups {
 		g.nextListAt = s.env.Now() - time.Duration(index)
 	}

@@ -8,7 +8,7 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// Names of the state entries in the store. The registry and the lists are not stored.
+// Names of the state entries in the store. The lists are not stored.
 const (
 	genesisStateName     = "supervisor/allow-genesis"
 	relearningStateName  = "supervisor/relearning"
@@ -111,7 +111,13 @@ func (s *Supervisor) restore() error {
 	}
 	s.startRefill("restart")
 	wasRelearning := s.store.State(relearningStateName) != nil
-	s.startLearning(len(names) > 0 && !s.store.IsRestored() && !wasRelearning)
+	hasHistory := len(names) > 0 && !s.store.IsRestored() && !wasRelearning
+	s.startLearning(hasHistory)
+	if hasHistory {
+		s.restoreLeases()
+	} else {
+		s.store.SetState(leaseHeaderStateName, nil)
+	}
 	// The new store ID and the state of the relearning now stand for a restore.
 	s.store.MarkOriginal()
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {

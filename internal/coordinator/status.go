@@ -6,6 +6,7 @@ import (
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/capabilities"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -17,6 +18,13 @@ const (
 	// StateRefilling means that no list is signed until the peers have registered again.
 	StateRefilling = "refilling"
 	StateRunning   = "running"
+	// StateStandby means that the supervisor leaves its lists to the others, because it reaches too few peers or
+	// supervisors, or its disk fails.
+	StateStandby = "standby"
+	// StateRemoved means that the newest network file does not list the supervisor's key.
+	StateRemoved = "removed"
+	// StateDown is that of another supervisor that does not answer.
+	StateDown = "down"
 )
 
 // recoveryNoticeDuration is how long a status reports an outage that has ended.
@@ -31,8 +39,11 @@ type Status struct {
 	NetworkRevision uint64
 	// Resets is the list of the network, and ConflictingResets one that another process holds, or nil.
 	Resets, ConflictingResets *ring.ResetList
-	// Groups are in key order.
-	Groups []GroupStatus
+	// Groups are those of the GroupCount that the supervisor probes, in key order.
+	Groups     []GroupStatus
+	GroupCount int
+	// Supervisors are in the order of the network file.
+	Supervisors []SupervisorStatus
 	// Gaps are the ranges without a known configuration.
 	Gaps []keyspace.Prefix
 	admission.RegistryCounts
@@ -45,6 +56,15 @@ type Status struct {
 	ClockOffsetSeconds *float64
 }
 
+// SupervisorStatus describes one supervisor of the network.
+type SupervisorStatus struct {
+	ring.Contact
+	State   string
+	IsLocal bool
+	// GroupCount is the number of groups whose lists it signs.
+	GroupCount int
+}
+
 // GroupStatus describes the newest known configuration of one range. A nil field is unknown.
 type GroupStatus struct {
 	Diagnosis
@@ -55,8 +75,8 @@ type GroupStatus struct {
 	Features capabilities.Set
 	// OutageDuration is that of the current or latest outage, and RecoveryAge the time since it ended.
 	OutageDuration, RecoveryAge *time.Duration
-	// MayUseOldKey reports that a previous supervisor key is accepted, and that no member has asked for a
-	// countersignature since the supervisor started.
+	// MayUseOldKey reports that a previous supervisor key is accepted, and that no member has requested or shown a
+	// countersignature since the supervisor started, or the supervisors changed.
 	MayUseOldKey bool
 	// IsListLate reports that the next candidate list is overdue by more than a list interval.
 	IsListLate bool
@@ -84,7 +104,7 @@ type Counters struct {
 func (s *Supervisor) Status() Status {
 	now := s.env.Now()
 	status := Status{
-		State: StateRunning, NetworkRevision: s.network.Revision, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.getRegistryCounts(),
+		State: s.getState(), NetworkRevision: s.network.Revision, Gaps: s.groups.listGaps(keyspace.Prefix{}), RegistryCounts: s.countPeers(),
 		Demand: s.gate.EstimateDemand(now), Work: s.gate.ComputeWork(now), Counters: s.counters,
 		ClockOffsetSeconds: s.peerClocks.estimateOffset(s.env.WallTime(), now),
 	}
@@ -93,15 +113,50 @@ func (s *Supervisor) Status() Status {
 		status.ConflictingResets = s.updates.GetConflict()
 	}
 	status.Counters.Challenges, status.Counters.FailedChallenges = s.sampler.challengeCount, s.sampler.failureCount
-	if s.genesis.isAllowed {
-		status.State = StateAwaitingGenesis
-	} else if s.refill.isActive {
-		status.State = StateRefilling
-	}
 	for _, g := range s.groups {
-		status.Groups = append(status.Groups, s.describeGroup(g))
+		if s.isProbed(g) {
+			status.Groups = append(status.Groups, s.describeGroup(g))
+		}
 	}
+	status.GroupCount, status.Supervisors = len(s.groups), s.describeSupervisors()
 	return status
+}
+
+func describeState(isAwaitingGenesis, isRefilling, canSign bool) string {
+	switch {
+	case isAwaitingGenesis:
+		return StateAwaitingGenesis
+	case isRefilling:
+		return StateRefilling
+	case canSign:
+		return StateRunning
+	default:
+		return StateStandby
+	}
+}
+
+func (s *Supervisor) getState() string {
+	if s.getIndex() < 0 {
+		return StateRemoved
+	}
+	return describeState(s.genesis.isAllowed, s.refill.isActive, s.canSign())
+}
+
+func (s *Supervisor) describeSupervisors() (supervisors []SupervisorStatus) {
+	groupCounts := map[identity.ID]int{}
+	for _, g := range s.groups {
+		groupCounts[g.signer]++
+	}
+	for _, contact := range s.network.ListSupervisors() {
+		status := SupervisorStatus{Contact: contact, State: StateDown, IsLocal: contact.ID == s.key.ID(), GroupCount: groupCounts[contact.ID]}
+		if remote := s.remotes[contact.ID]; status.IsLocal {
+			status.State = s.getState()
+		} else if remote != nil && remote.isUp() {
+			status.State = describeState(remote.status.IsAwaitingGenesis, remote.status.IsRefilling, remote.status.CanSign)
+		}
+		supervisors = append(supervisors, status)
+	}
+	return supervisors
 }
 
 // Proofs returns the countersigned newest configuration of each known range, in key order.
@@ -116,14 +171,14 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config, figures := s.env.Now(), g.config(), s.getSummary(g)
 	status := GroupStatus{
 		Diagnosis: s.adviseOnStalledHandoff(g, s.getDiagnosis(g)), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
-		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && g.announcedAt == 0,
+		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && max(g.announcedAt, g.countersignedAt) <= s.layoutChangedAt && s.isSigner(g),
 	}
 	if health := &g.health; health.isInOutage() {
 		status.OutageDuration = new(now - health.outageStartedAt)
 	} else if env.IsRecent(health.outageEndedAt, now, recoveryNoticeDuration) {
 		status.OutageDuration, status.RecoveryAge = new(health.outageEndedAt-health.outageStartedAt), new(now-health.outageEndedAt)
 	}
-	if !s.refill.isActive {
+	if !s.refill.isActive && !s.network.IsSharded() {
 		status.RegisteredCount = &figures.registeredCount
 	}
 	if !g.isRestored {
@@ -137,5 +192,6 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 
 func (s *Supervisor) isListLate(g *group) bool {
 	timing := s.network.Timing
-	return s.env.Now()-max(g.nextListAt, g.createdAt) > max(timing.ListInterval, unusedListHeartbeats*timing.Heartbeat)
+	isElsewhere := g.signer != identity.ID{} && !s.isSigner(g)
+	return !isElsewhere && s.env.Now()-max(g.nextListAt, g.createdAt) > max(timing.ListInterval, unusedListHeartbeats*timing.Heartbeat)
 }

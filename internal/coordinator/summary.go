@@ -1,9 +1,5 @@
 package coordinator
 
-import (
-	"pollen.example/pollen/internal/admission"
-)
-
 // A status of a small network is exact. That of a large one is up to about half a minute old, because
 // computing it at once would block the event loop for hundreds of milliseconds.
 const (
@@ -39,11 +35,4 @@ func (s *Supervisor) getSummary(g *group) summary {
 		s.refreshSummary(g)
 	}
 	return g.summary
-}
-
-func (s *Supervisor) getRegistryCounts() admission.RegistryCounts {
-	if s.registryCounts.EntryCount <= maxExactEntries {
-		return s.registry.CountEntries(s.env.Now())
-	}
-	return s.registryCounts
 }

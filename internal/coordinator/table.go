@@ -21,11 +21,16 @@ type group struct {
 	learnedAt, createdAt time.Duration
 	// isRestored reports that the configuration was read from the store, so its age is unknown.
 	isRestored bool
+	// countersignedAt is when a probe has last found the supervisor's own signature at a member.
+	countersignedAt time.Duration
 	// announcedAt is zero until a member has announced this range.
 	announcedAt, crawledAt time.Duration
 	summary                summary
 	health                 healthState
 
+	// sharedProof is the latest proof that went to the other supervisors, or came from one.
+	sharedProof *ring.Proof
+	assignment
 	listing
 	load
 	orderRequests
@@ -103,9 +108,11 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 	config := proof.Base
 	if g = s.groups.find(config.Prefix); g != nil {
 		g.forgetReplacedMembers(config)
+		s.followRemoteList(g, config)
 	} else {
 		overlapping, start := s.groups.findOverlapping(config.Prefix)
 		g, displaced = &group{createdAt: s.env.Now()}, slices.Clone(overlapping)
+		g.assignment = s.assignRange(config.Prefix, s.canSign())
 		s.groups = slices.Replace(s.groups, start, start+len(displaced), g)
 	}
 	g.proof, g.ref, g.learnedAt, g.isRestored = proof, config.Ref, s.env.Now(), false

@@ -12,6 +12,7 @@ func (s *Supervisor) spreadNetworkUpdates(mux *rpc.Mux, onUpdate func()) {
 	updates := netupdate.New(s.env, s.Transport, mux, s.network, netupdate.Options{
 		SampleContacts: s.router.SampleContacts, Store: s.store,
 		OnUpdate: func() {
+			s.applyLayout()
 			s.applyResets()
 			onUpdate()
 		},

@@ -23,6 +23,9 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 		if found && !selected.IsPartial && m.config == selected.Config {
 			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed
 			reply.HasNewerConfig, reply.IsStalled = m.config.Compare(probe.Ref) > 0, m.stalled
+			if m.proof != nil {
+				copy(reply.SignaturePrefix[:], m.proof.Signature[:])
+			}
 			reply.SuspectCount = uint8(g.detector.ListSuspects(m.config).Count())
 		}
 	}

@@ -234,7 +234,7 @@ func (l *loader) publishResets(list *ring.ResetList) {
 
 // fetchSealedProofs has the supervisor store the reset, and adds the old configurations that it knows to the plan.
 func (l *loader) fetchSealedProofs(prefix keyspace.Prefix, onDone func(error)) {
-	l.driver.Publish(prefix, func(sealed []*ring.Proof, err error) {
+	l.driver.Publish(prefix, l.MembersGone, func(sealed []*ring.Proof, err error) {
 		l.plan.addProofs(sealed)
 		onDone(err)
 	})

@@ -22,6 +22,9 @@ const (
 	surveyWorkerCount = 32
 	// sampledPeerCount is the number of members that are asked for their list of resets.
 	sampledPeerCount = 8
+
+	missingSupervisorAdvice = "--members-gone needs every supervisor, since any could let the old members save writes: " +
+		`start it, or stop it for good and run "pollen network remove-supervisor"`
 )
 
 // surveyed is what the members of one range have answered before the reset.
@@ -35,8 +38,8 @@ type surveyed struct {
 	advancedCount int
 }
 
-// fetchResets loads the plan, and merges its list of resets with those of the supervisor, the bootstrap peers and some
-// members. It ends the run unless the supervisor answers, since no new group starts without it.
+// fetchResets loads the plan, and merges its list of resets with those of the supervisors, the bootstrap peers and some
+// members. It ends the run unless a supervisor answers, since no new group starts without it.
 func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []keyspace.Prefix)) {
 	conflictingList := new(ring.ResetList)
 	_, planErr := readState(l.Workspace, planName, &l.plan)
@@ -48,23 +51,26 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 	}
 	// The search supplies members, and its calls bring a replaced key of the supervisor.
 	l.Node.Router.Resolve(l.Prefixes[0].NextKey(), false, func(*ring.Proof, error) {
+		supervisors := l.Network.ListSupervisors()
 		contacts := slices.Concat(
-			[]ring.Contact{l.Network.Supervisor},
+			supervisors,
 			l.Network.Bootstrap,
 			l.Node.Router.SampleContacts(sampledPeerCount),
 		)
 		lists, remainingCount := []*ring.ResetList{l.plan.resets, conflictingList}, len(contacts)
-		var supervisorErr error
+		var supervisorErrs []error
 		for index, contact := range contacts {
 			l.fetchList(contact, func(list *ring.ResetList, err error) {
 				lists, remainingCount = append(lists, list), remainingCount-1
-				if index == 0 {
-					supervisorErr = err
+				if index < len(supervisors) && err != nil {
+					supervisorErrs = append(supervisorErrs, fmt.Errorf("%w: the supervisor at %s: %w", ErrUnavailable, contact.Address, err))
 				}
 				switch {
 				case remainingCount > 0:
-				case supervisorErr != nil:
-					l.finish(fmt.Errorf("%w: the supervisor at %s: %w", ErrUnavailable, l.Network.Supervisor.Address, supervisorErr))
+				case len(supervisorErrs) == len(supervisors):
+					l.finish(errors.Join(supervisorErrs...))
+				case len(supervisorErrs) > 0 && l.MembersGone:
+					l.finish(fmt.Errorf("%w; %s", errors.Join(supervisorErrs...), missingSupervisorAdvice))
 				default:
 					onDone(mergeLists(append(lists, l.Network.Resets)))
 				}

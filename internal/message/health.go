@@ -36,6 +36,8 @@ type VoteProbeReply struct {
 	IsResigning bool
 	// UsesOtherSupervisors reports that the peer knows the sender as a supervisor, but is in none of its shards.
 	UsesOtherSupervisors bool
+	// SignaturePrefix begins the countersignature in its proof.
+	SignaturePrefix [4]byte
 }
 
 // Code implements wire.Value.
@@ -43,4 +45,5 @@ func (m *VoteProbeReply) Code(c *wire.Codec) {
 	c.Flags(&m.CanRead, &m.CanWrite, &m.HasNewerConfig, &m.IsStalled, &m.VotesPartially, &m.IsResigning, &m.UsesOtherSupervisors)
 	wire.Uint(c, &m.SuspectCount)
 	wire.Uint(c, &m.UnixMilliseconds)
+	c.Fixed(m.SignaturePrefix[:])
 }

@@ -81,15 +81,28 @@ func TestSlowNewMemberCostsNoQuorumBesideSilentColluders(t *testing.T) {
 	require.LessOrEqual(t, maxDuration, promisedLatency)
 }
 
-// The supervisor signs no list until the peers have had half a lease to register.
-func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
+func TestWritesResumeWithinSecondsOfTheSupervisorsReturn(t *testing.T) {
 	slowtest.Skip(t)
+	n := exhaustListInAnOutage(t, 5*time.Minute)
+	n.RunFor(5 * time.Second)
+	require.NoError(t, n.Put(cluster.BuildName(0)))
+}
+
+// exhaustListInAnOutage ends with the supervisor's restart.
+func exhaustListInAnOutage(t *testing.T, outageDuration time.Duration) *testNetwork {
 	n, _ := startGroupOf16(t)
 	n.SupervisorHost.Kill()
 	n.SendDecision(n.WaitUntilHealthy(time.Second)[0], func(next *ring.Config) { next.ReplacementCount = ring.MaxGroupSize/2 + 1 })
-	n.RunFor(5 * time.Minute)
+	n.RunFor(outageDuration)
 	require.Error(t, n.Put(cluster.BuildName(0)), "the list is exhausted")
 	n.RestartSupervisor()
+	return n
+}
+
+// The saved leases are too old, so the supervisor signs no list until the peers have had half a lease to register.
+func TestKnownBugWritesAreRefusedAfterTheSupervisorHasReturned(t *testing.T) {
+	slowtest.Skip(t)
+	n := exhaustListInAnOutage(t, 61*time.Minute)
 	n.RunFor(2 * time.Minute)
 	err := n.Put(cluster.BuildName(0))
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) {

@@ -45,6 +45,8 @@ type Driver struct {
 	// conflictingList is the latest list of another process that conflicts with that of network, and conflict its error.
 	conflictingList *ring.ResetList
 	conflict        error
+	// supervisorIndex selects the supervisor that has last carried out a step.
+	supervisorIndex int
 }
 
 // NewDriver returns the Driver of the reset in network.Resets that has loaderKey, which is also the key of transport.
@@ -78,6 +80,7 @@ func callInformed[R message.Message](
 			onReply(none, err)
 			return
 		}
+		d.network.ApplyUpdate(reply.Update)
 		if _, err := d.network.ApplyResets(reply.Resets); errors.Is(err, ring.ErrResetConflict) {
 			d.conflictingList, d.conflict = reply.Resets, err
 		}
@@ -85,53 +88,112 @@ func callInformed[R message.Message](
 	})
 }
 
+// supervisorCall sends request to supervisor.
+type supervisorCall func(supervisor ring.Contact, request *message.ResetRequest, onReply func(*message.ResetReply, error))
+
+// callAny passes on the first success of call, or its error at each supervisor.
+func (d *Driver) callAny(call supervisorCall, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
+	first := d.supervisorIndex
+	var errs []error
+	var handleReply func(*message.ResetReply, error)
+	handleReply = func(reply *message.ResetReply, err error) {
+		if err == nil {
+			d.supervisorIndex = first + len(errs)
+			onReply(reply, nil)
+			return
+		}
+		errs = append(errs, err)
+		if len(errs) >= d.network.CountSupervisors() {
+			onReply(nil, errors.Join(errs...))
+			return
+		}
+		call(d.network.GetSupervisor(first+len(errs)), request, handleReply)
+	}
+	call(d.network.GetSupervisor(first), request, handleReply)
+}
+
+// callAll succeeds if call does at every supervisor, and then joins their proofs.
+func (d *Driver) callAll(call supervisorCall, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
+	revision, pendingCount, joined := d.network.Revision, d.network.CountSupervisors(), new(message.ResetReply)
+	var errs []error
+	for _, supervisor := range d.network.ListSupervisors() {
+		call(supervisor, request, func(reply *message.ResetReply, err error) {
+			if err == nil {
+				joined.Proofs, joined.HasMore = append(joined.Proofs, reply.Proofs...), joined.HasMore || reply.HasMore
+			}
+			errs, pendingCount = append(errs, err), pendingCount-1
+			switch {
+			case pendingCount > 0:
+			case d.network.Revision != revision:
+				// The update may list further supervisors.
+				d.callAll(call, request, onReply)
+			default:
+				onReply(joined, errors.Join(errs...))
+			}
+		})
+	}
+}
+
 func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
+	d.callAny(d.sendStep, request, onReply)
+}
+
+func (d *Driver) sendStep(supervisor ring.Contact, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
 	timeout := callTimeout
 	if slices.Contains(slowSteps, request.Step) {
 		timeout = slowStepTimeout
 	}
-	callInformed(d, d.network.Supervisor, request, timeout, func(reply *message.ResetReply, err error) {
+	callInformed(d, supervisor, request, timeout, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
 			refusal := fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
 			err = errors.Join(refusal, d.CheckCurrent(request.Prefix), d.conflict)
 		} else if err != nil {
-			err = fmt.Errorf("call the supervisor at %s: %w", d.network.Supervisor.Address, err)
+			err = fmt.Errorf("call the supervisor at %s: %w", supervisor.Address, err)
 		}
 		onReply(reply, err)
 	})
 }
 
-// CheckReady fails while the supervisor could not sample the groups of a reset of prefix. It needs no reset.
+// CheckReady fails while no supervisor could sample the groups of a reset of prefix. It needs no reset.
 func (d *Driver) CheckReady(prefix keyspace.Prefix, onDone func(error)) {
-	d.sendCheck(&message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}, onDone)
+	request := &message.ResetRequest{Step: message.ResetCheckReady, Prefix: prefix}
+	d.callAny(d.sendCheck, request, func(_ *message.ResetReply, err error) { onDone(err) })
 }
 
 // CheckSuccessors fails with ErrRefused if a group of prefix may run with a proof that a revoked key has signed.
 func (d *Driver) CheckSuccessors(prefix keyspace.Prefix, onDone func(error)) {
-	d.sendCheck(&message.ResetRequest{Step: message.ResetCheckSuccessors, Prefix: prefix}, onDone)
+	request := &message.ResetRequest{Step: message.ResetCheckSuccessors, Prefix: prefix}
+	d.callAll(d.sendCheck, request, func(_ *message.ResetReply, err error) { onDone(err) })
 }
 
-func (d *Driver) sendCheck(request *message.ResetRequest, onDone func(error)) {
-	rpc.Call(d.transport, d.network.Supervisor, request, callOptions, func(reply *message.ResetReply, err error) {
+func (d *Driver) sendCheck(supervisor ring.Contact, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
+	rpc.Call(d.transport, supervisor, request, callOptions, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
 			err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
+		} else if err != nil {
+			err = fmt.Errorf("call the supervisor at %s: %w", supervisor.Address, err)
 		}
-		onDone(err)
+		onReply(reply, err)
 	})
 }
 
-// Publish has the supervisor store the resets. onDone receives the invalidated configurations of prefix that it knows.
-func (d *Driver) Publish(prefix keyspace.Prefix, onDone func(sealed []*ring.Proof, err error)) {
+// Publish has a supervisor store the resets, or each of them if needsAll. Only then do the write leases of members that are
+// gone begin to end; see spec/fence.pml. onDone receives the invalidated configurations of prefix that those know.
+func (d *Driver) Publish(prefix keyspace.Prefix, needsAll bool, onDone func(sealed []*ring.Proof, err error)) {
+	call := d.callAny
+	if needsAll {
+		call = d.callAll
+	}
 	request := &message.ResetRequest{Step: message.ResetListSealed, Prefix: prefix}
-	d.callSupervisor(request, func(reply *message.ResetReply, err error) {
+	call(d.sendStep, request, func(reply *message.ResetReply, err error) {
 		switch {
 		case err != nil:
 			onDone(nil, err)
 		case !reply.HasMore || prefix.Length >= ring.MaxDepth:
 			onDone(reply.Proofs, nil)
 		default:
-			d.Publish(prefix.Extend(0, 1), func(lower []*ring.Proof, lowerErr error) {
-				d.Publish(prefix.Extend(1, 1), func(upper []*ring.Proof, upperErr error) {
+			d.Publish(prefix.Extend(0, 1), needsAll, func(lower []*ring.Proof, lowerErr error) {
+				d.Publish(prefix.Extend(1, 1), needsAll, func(upper []*ring.Proof, upperErr error) {
 					onDone(slices.Concat(lower, upper), errors.Join(lowerErr, upperErr))
 				})
 			})

@@ -96,15 +96,21 @@ func (n *Network) rankSupervisors(key uint64) []int {
 // RankSigners returns the supervisors in the order in which they take on the lists of prefix. Siblings have the same
 // order, so one supervisor orders their merge.
 func (n *Network) RankSigners(prefix keyspace.Prefix) (signers []Contact) {
-	var key uint64
-	if prefix.Length > signerDepth {
-		key = prefix.Bits >> (64 - signerDepth)
-	}
-	for _, index := range n.rankSupervisors(key) {
+	for _, index := range n.rankSupervisors(getSignerKey(prefix)) {
 		signers = append(signers, n.GetSupervisor(index))
 	}
 	return signers
 }
+
+func getSignerKey(prefix keyspace.Prefix) uint64 {
+	if prefix.Length <= signerDepth {
+		return 0
+	}
+	return prefix.Bits >> (64 - signerDepth)
+}
+
+// HaveSameSigners reports whether RankSigners has one result for a and b in every network.
+func HaveSameSigners(a, b keyspace.Prefix) bool { return getSignerKey(a) == getSignerKey(b) }
 
 // GetShardSize returns the number of supervisors with which a peer registers. It is the lowest with which any two
 // failures leave nine tenths of the shards.

@@ -43,6 +43,8 @@ type Cluster struct {
 	SupervisorDisk *store.MemoryDisk
 	// SupervisorKey is the key with which the supervisor starts. Parameters must name it.
 	SupervisorKey *identity.Key
+	// ExtraSupervisors are in the order in which they were added.
+	ExtraSupervisors []*Supervisor
 
 	Peers []*Peer
 	// WrapTransport, if set, decorates the transport of each peer that starts later.
@@ -62,6 +64,8 @@ type Options struct {
 	// PeerCount is the number of peers for which the genesis waits, and Depth gives it 2^Depth groups.
 	PeerCount, GroupSize int
 	Depth                uint8
+	// SupervisorCount defaults to 1.
+	SupervisorCount int
 	// AdjustTiming holds changes to the production timing.
 	AdjustTiming []func(*ring.Timing)
 	// RootKey, if set, enables signed updates of the network file.
@@ -92,6 +96,12 @@ func New(t *testing.T, options Options) *Cluster {
 	}
 	for _, adjust := range options.AdjustTiming {
 		adjust(&c.Parameters.Timing)
+	}
+	for range options.SupervisorCount - 1 {
+		c.Parameters.ExtraSupervisors = append(c.Parameters.ExtraSupervisors, c.NewSupervisor().Contact)
+	}
+	for _, extra := range c.ExtraSupervisors {
+		c.StartSupervisor(extra)
 	}
 	c.SupervisorHost = c.AddHost("supervisor", c.Parameters.Supervisor.Address)
 	c.SupervisorDisk = store.NewMemoryDisk(c.SupervisorHost)

@@ -85,7 +85,7 @@ func (l *Loader) runStep(start func(finish func())) {
 // TryPublish makes one attempt to give the reset to the supervisor.
 func (l *Loader) TryPublish() (err error) {
 	l.runStep(func(finish func()) {
-		l.Driver.Publish(l.Prefix, func(sealed []*ring.Proof, result error) {
+		l.Driver.Publish(l.Prefix, true, func(sealed []*ring.Proof, result error) {
 			l.Starts, err = append(l.Starts, sealed...), result
 			finish()
 		})
