@@ -6,14 +6,15 @@ import (
 	"fmt"
 
 	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/inbox"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 )
 
 // The errors of a Client. Test for them with [errors.Is].
 var (
-	// ErrNotFound means that a quorum holds no value at the address.
-	ErrNotFound = errors.New("not found")
+	// ErrNotFound means that a quorum holds no value at the address, or no inbox.
+	ErrNotFound = inbox.ErrNotFound
 	// ErrDeleted means that the latest version is a tombstone. It also matches ErrNotFound.
 	ErrDeleted = fmt.Errorf("%w: deleted by its owner", ErrNotFound)
 	// ErrRevoked means that the latest version is a revocation. It accompanies ErrDeleted in a
@@ -37,7 +38,7 @@ var (
 	ErrSuperseded = lookup.ErrSuperseded
 	// ErrPreconditionFailed means that an option such as [IfVersion] has refused a write, which has no effect.
 	ErrPreconditionFailed = errors.New("precondition failed")
-	// ErrQuota means that the group of the address is full, or that a watch
+	// ErrQuota means that the inbox or the group of the address is full, or that a watch
 	// exceeds MaxWatches.
 	ErrQuota = lookup.ErrQuota
 	// ErrValueTooLarge means that a value has more than MaxValueSize bytes.

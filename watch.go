@@ -30,11 +30,10 @@ func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result
 			return nil, wrapError("watch", address, err)
 		}
 	}
-	d, watched := c.getDaemon(), slices.Clone(addresses)
-	queue := &resultQueue{capacity: len(addresses) + maxWatchBacklog, changed: make(chan struct{}, 1)}
-	running := daemon.Begin(ctx, d, func(n *node.Node, _ func(any, error)) env.Cancel {
+	watched := slices.Clone(addresses)
+	queue := newResultQueue(len(addresses)+maxWatchBacklog, func(a, b Result) bool { return a.Address == b.Address })
+	return queue.start(ctx, c.getDaemon(), func(n *node.Node, hasEnded func() bool) env.Cancel {
 		var cancels []env.Cancel
-		hasEnded := func() bool { return ctx.Err() != nil }
 		for _, address := range watched {
 			cancels = append(cancels, n.Client.WatchUntil(address.deriveKey(), hasEnded, func(result lookup.GetResult) {
 				found, err := convertResult(result)
@@ -46,31 +45,43 @@ func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result
 				cancel.Stop()
 			}
 		}
-	})
-	results := make(chan Result)
-	go func() {
-		defer close(results)
-		queue.drain(ctx, d.Done(), results)
-		_, _ = running.Wait(ctx) // It cancels the watches, and the receiver knows why.
-	}()
-	return results, nil
+	}), nil
 }
 
 // resultQueue passes results from the event loop, which must not block, to a receiver.
-type resultQueue struct {
-	capacity int
-	changed  chan struct{}
+type resultQueue[T any] struct {
+	capacity      int
+	isSameAddress func(a, b T) bool
+	changed       chan struct{}
 
 	mutex   sync.Mutex
-	pending []Result
+	pending []T
+}
+
+func newResultQueue[T any](capacity int, isSameAddress func(a, b T) bool) *resultQueue[T] {
+	return &resultQueue[T]{capacity: capacity, isSameAddress: isSameAddress, changed: make(chan struct{}, 1)}
+}
+
+// start runs startWatches on the event loop of d, and returns the results that those push until ctx ends.
+func (q *resultQueue[T]) start(ctx context.Context, d *daemon.Daemon, startWatches func(n *node.Node, hasEnded func() bool) env.Cancel) <-chan T {
+	running := daemon.Begin(ctx, d, func(n *node.Node, _ func(any, error)) env.Cancel {
+		return startWatches(n, func() bool { return ctx.Err() != nil })
+	})
+	results := make(chan T)
+	go func() {
+		defer close(results)
+		q.drain(ctx, d.Done(), results)
+		_, _ = running.Wait(ctx) // It cancels the watches, and the receiver knows why.
+	}()
+	return results
 }
 
 // push appends result. In a full queue, it replaces the pending results of its address.
-func (q *resultQueue) push(result Result) {
+func (q *resultQueue[T]) push(result T) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.pending) >= q.capacity {
-		q.pending = slices.DeleteFunc(q.pending, func(older Result) bool { return older.Address == result.Address })
+		q.pending = slices.DeleteFunc(q.pending, func(older T) bool { return q.isSameAddress(older, result) })
 	}
 	q.pending = append(q.pending, result)
 	select {
@@ -79,20 +90,20 @@ func (q *resultQueue) push(result Result) {
 	}
 }
 
-func (q *resultQueue) pop() (result Result, found bool) {
+func (q *resultQueue[T]) pop() (result T, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.pending) == 0 {
-		return Result{}, false
+		return result, false
 	}
 	result, q.pending = q.pending[0], q.pending[1:]
 	return result, true
 }
 
 // drain sends the queued results to receiver until ctx ends or stopped is closed.
-func (q *resultQueue) drain(ctx context.Context, stopped <-chan struct{}, receiver chan<- Result) {
+func (q *resultQueue[T]) drain(ctx context.Context, stopped <-chan struct{}, receiver chan<- T) {
 	for {
-		var output chan<- Result
+		var output chan<- T
 		var changed <-chan struct{} = q.changed
 		result, found := q.pop()
 		if found {

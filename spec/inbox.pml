@@ -110,7 +110,7 @@ active proctype sender() {
 	byte m, voters, other, known_floor;
 	bool is_refused;
 end_start:
-	atomic { signed_floor <= 1 -> known_floor = signed_floor; signed_append = 2 * (known_floor + 2) }
+	atomic { signed_floor == 1 -> known_floor = signed_floor; signed_append = 2 * (known_floor + 2) }
 	append(known_floor + 2);
 end:
 	atomic {
@@ -130,7 +130,11 @@ active proctype acknowledger() {
 	bool is_refused;
 end:
 	signed_append != 0;
-	ASK_QUORUM(known_floor = MAX(known_floor, floors[m]));
+	/* Each floor is saved before the next is signed, so a listing finds one of the last two. */
+	if
+	:: known_floor = signed_floor
+	:: atomic { signed_floor > 0 -> known_floor = signed_floor - 1 }
+	fi;
 #ifdef WEAK_ACKNOWLEDGE_IN_OPEN_GENERATION
 	signed_acknowledgement = 2 * (known_floor + 2) + 1;
 #else
@@ -144,23 +148,47 @@ end:
 active proctype rotator() {
 	byte m, voters, other, known_floor, listed;
 	bool is_refused;
+start:
 	do
 	:: signed_floor < MAX_FLOOR ->
-#ifdef WEAK_LIST_MEMBERS_WITH_OPEN_GENERATION
+#ifdef ACKNOWLEDGE
+		/* Nothing depends on the interleaving of these votes with others, and it would multiply the states. */
+		atomic {
+			select(other : 0 .. 2);
+			for (m : 0 .. 2) {
+				if
+				:: m != other -> merge(signed_floor, 0); add_to_listing()
+				:: else
+				fi
+			}
+			m = 0; other = 0; finish_listing(); known_floor = 0
+		}
+#elif defined(WEAK_LIST_MEMBERS_WITH_OPEN_GENERATION)
 		ASK_QUORUM(merge(signed_floor, 0));
 		ASK_QUORUM(add_to_listing());
 #else
 		ASK_QUORUM(merge(signed_floor, 0); add_to_listing());
 #endif
+#ifndef ACKNOWLEDGE
 		atomic { finish_listing(); known_floor = 0 }
+#endif
 		if
 #ifndef WEAK_NO_CARRY
+#ifdef WEAK_TRUST_CARRIED_COPY
 		:: atomic { IS_ENTRY(listed) && listed / 2 == signed_floor ->
+#else
+		:: atomic { IS_ENTRY(listed) && (listed / 2 == signed_floor || listed == signed_copy && listed / 2 == signed_floor + 1) ->
+#endif
 				listed = 2 * (signed_floor + 1);
 				signed_copy = MAX(signed_copy, listed) }
-#ifndef WEAK_RAISE_BEFORE_CARRY_IS_SAVED
-			ASK_QUORUM(store(signed_floor, listed))
+			if
+#if defined(WEAK_RAISE_BEFORE_CARRY_IS_SAVED) || defined(ACKNOWLEDGE)
+			:: skip
+#else
+			:: atomic { listed = 0; goto start } /* Another device continues. */
+			:: ASK_QUORUM(store(signed_floor, listed))
 #endif
+			fi
 #endif
 		:: else
 		fi;

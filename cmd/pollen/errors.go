@@ -57,7 +57,7 @@ var knownCauses = []commandError{
 	{pollen.ErrUnavailable, exitUnavailable, `no quorum answered in time; try again, or find the cause with "pollen status" and "pollen get --trace"`},
 	{pollen.ErrInvalid, exitUsage, ""},
 	{pollen.ErrValueTooLarge, exitError, `"pollen large put" saves up to 1 MiB, and a record can hold the address that it prints`},
-	{pollen.ErrQuota, exitError, "the group of this record is full; try again later"},
+	{pollen.ErrQuota, exitError, "the inbox, or the group of this record, is full; try again later"},
 	{peer.ErrLocked, exitError, "stop that daemon, or give each one its own --data-dir"},
 	{syscall.EADDRINUSE, exitError, "stop the program on that port, or choose another with --listen or --api-listen"},
 }

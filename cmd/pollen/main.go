@@ -37,6 +37,7 @@ type commandLine struct {
 	Watch  watchCommand  `cmd:"" group:"Records" help:"Print records and then each new version."`
 	Blob   blobCommand   `cmd:"" group:"Records" help:"Save and read immutable values by their hash."`
 	Large  largeCommand  `cmd:"" group:"Records" help:"Save and read immutable values of up to 1 MiB." set:"default_timeout=10m"`
+	Inbox  inboxCommand  `cmd:"" group:"Records" help:"Receive entries from any sender."`
 
 	Peer       peerCommand       `cmd:"" group:"Daemons" help:"Run a peer and its local HTTP API."`
 	Supervisor supervisorCommand `cmd:"" group:"Daemons" help:"Run the supervisor and its status page."`

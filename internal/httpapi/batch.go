@@ -83,13 +83,18 @@ func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	return serveWatch(a, w, r, len(addresses), func() (<-chan pollen.Result, error) { return a.client.Watch(r.Context(), addresses...) })
+}
+
+// serveWatch answers with the events of the watch that start begins, which counts as addressCount addresses.
+func serveWatch[T any](a *peerAPI, w http.ResponseWriter, r *http.Request, addressCount int, start func() (<-chan T, error)) error {
 	acquireContext, cancel := context.WithTimeout(r.Context(), watchSlotTimeout)
 	defer cancel()
-	if a.watchSlots.Acquire(acquireContext, int64(len(addresses))) != nil {
+	if a.watchSlots.Acquire(acquireContext, int64(addressCount)) != nil {
 		return NewProblem(http.StatusTooManyRequests, "quota", "open watches would exceed the limit of %d addresses", pollen.MaxWatches)
 	}
-	defer a.watchSlots.Release(int64(len(addresses)))
-	results, err := a.client.Watch(r.Context(), addresses...)
+	defer a.watchSlots.Release(int64(addressCount))
+	results, err := start()
 	if err != nil {
 		return err
 	}
@@ -101,7 +106,7 @@ func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
 }
 
 // streamResults writes server-sent events until results is closed or the client has gone.
-func streamResults(w http.ResponseWriter, results <-chan pollen.Result) {
+func streamResults[T any](w http.ResponseWriter, results <-chan T) {
 	controller := http.NewResponseController(w)
 	err := controller.SetReadDeadline(time.Time{})
 	keepAlive := time.NewTicker(keepAliveInterval)

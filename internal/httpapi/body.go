@@ -58,6 +58,10 @@ func ReadJSON(r *http.Request, limit int, target any) error {
 	if err != nil {
 		return err
 	}
+	return decodeJSON(body, target)
+}
+
+func decodeJSON(body []byte, target any) error {
 	// The decoder would substitute U+FFFD, and so name another record.
 	if !utf8.Valid(body) || hasUnpairedSurrogate(body) {
 		return newBadRequest("body has invalid UTF-8 or an unpaired surrogate")

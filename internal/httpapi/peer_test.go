@@ -49,6 +49,7 @@ func TestPeerAPI(t *testing.T) {
 	t.Run("large values", a.testLargeValues)
 	t.Run("expiring blobs", a.testExpiringBlobs)
 	t.Run("revocation", a.testRevocation)
+	t.Run("inboxes", a.testInboxes)
 	t.Run("batch", a.testBatch)
 	t.Run("watch", a.testWatch)
 	t.Run("monitoring", a.testMonitoring)

@@ -12,7 +12,7 @@ import (
 const maxRequestTimeout = 10 * time.Minute
 
 // checkQuery refuses a query that is malformed, or has a parameter that the handler would ignore.
-// Every route accepts timeout, and only address may be repeated.
+// Every route accepts timeout, and only address and entry may be repeated.
 func checkQuery(rawQuery string, parameters []string) error {
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
@@ -23,7 +23,7 @@ func checkQuery(rawQuery string, parameters []string) error {
 		if !slices.Contains(accepted, name) {
 			return newBadRequest("query parameter is %.40q, expected one of %q", name, accepted)
 		}
-		if len(values) > 1 && name != "address" {
+		if len(values) > 1 && name != "address" && name != "entry" {
 			return newBadRequest("query parameter %s occurs %d times, expected once", name, len(values))
 		}
 	}

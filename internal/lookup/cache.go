@@ -3,6 +3,7 @@ package lookup
 import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -10,6 +11,8 @@ const (
 	// maxMinVersions is the number of most recently used keys for which reads are monotonic.
 	maxMinVersions = 32 << 10
 	maxCachedBlobs = 512
+	// maxCachedItems limits the items of all cached listings.
+	maxCachedItems = 16 << 10
 	// maxConfirmedBytes limits the records of confirmed minimum versions, each with cachedRecordOverhead bytes beside its name and value.
 	maxConfirmedBytes    = 16 << 20
 	cachedRecordOverhead = 256
@@ -28,14 +31,19 @@ type versionCache struct {
 	minVersions *lru.Cache[keyspace.Key, minVersionEntry]
 	// confirmed holds the other records of minVersions, which a group can still lose before its fsync. blobs
 	// are apart, because large values would displace them.
-	confirmed, blobs *lru.Cache[keyspace.Key, *record.Record]
-	confirmedBytes   int
+	confirmed *lru.Weighted[keyspace.Key, *record.Record]
+	blobs     *lru.Cache[keyspace.Key, *record.Record]
+	// listings holds the latest result for each listing key, so that the next one fetches only the changes.
+	listings *lru.Weighted[keyspace.Key, *quorum.Listing]
 }
 
 func newVersionCache() *versionCache {
-	c := &versionCache{minVersions: lru.New[keyspace.Key, minVersionEntry](maxMinVersions), blobs: lru.New[keyspace.Key, *record.Record](maxCachedBlobs)}
-	c.confirmed = lru.NewWithEviction(maxMinVersions, func(_ keyspace.Key, r *record.Record) { c.confirmedBytes -= measureRecord(r) })
-	return c
+	return &versionCache{
+		minVersions: lru.New[keyspace.Key, minVersionEntry](maxMinVersions),
+		confirmed:   lru.NewWeighted[keyspace.Key](maxMinVersions, maxConfirmedBytes, measureRecord),
+		blobs:       lru.New[keyspace.Key, *record.Record](maxCachedBlobs),
+		listings:    lru.NewWeighted[keyspace.Key](MaxWatches, maxCachedItems, (*quorum.Listing).Count),
+	}
 }
 
 func measureRecord(r *record.Record) int { return cachedRecordOverhead + len(r.Name) + len(r.Value) }
@@ -82,9 +90,6 @@ func (c *versionCache) remember(seen observation) {
 		c.blobs.Add(key, r)
 	case seen.isConfirmed:
 		c.confirmed.Add(key, r)
-		for c.confirmedBytes += measureRecord(r); c.confirmedBytes > maxConfirmedBytes; {
-			c.confirmed.RemoveOldest()
-		}
 	default:
 		entry.unconfirmed = r
 	}

@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/watch"
@@ -42,6 +43,9 @@ func (c *Client) ReceiveNotifications(mux *rpc.Mux) { rpc.Handle(mux, c.watches.
 type watchReader struct{ client *Client }
 
 func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(watch.Result, bool)) env.Cancel {
+	if record.IsListingKey(key) {
+		return r.client.List(key, ListOptions{}, func(listing *quorum.Listing, err error) { onDone(watch.Result{Listing: listing, Err: err}, true) })
+	}
 	return r.client.readQuorum(key, GetOptions{ignored: ignored}, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
 }
 

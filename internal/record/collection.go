@@ -58,6 +58,11 @@ func DeriveListingKey(key keyspace.Key) keyspace.Key {
 // IsListingKey reports whether key is a result of DeriveListingKey.
 func IsListingKey(key keyspace.Key) bool { return key == DeriveListingKey(key) }
 
+// IsChange reports whether a member's vote on key has a state that the holder of known lacks.
+func IsChange(key keyspace.Key, vote, known Version) bool {
+	return vote.Compare(known) > 0 || vote != known && IsListingKey(key)
+}
+
 func deriveControlKey(owner identity.ID, marker byte, name string) keyspace.Key {
 	return MaskItem(sha256.Sum256(append(append(owner[:], marker), name...)))
 }

@@ -210,11 +210,13 @@ func (r *Record) DecodeInboxControl() (control InboxControl) {
 func (r *Record) deriveInboxItemKey() keyspace.Key {
 	var id ItemID
 	inboxKey := DeriveInboxKey(r.Owner, r.Name)
-	if r.Kind == KindEntry {
+	switch r.Kind {
+	case KindEntry:
 		envelope := r.DecodeEnvelope()
 		id = envelope.DeriveID(inboxKey)
-	} else if r.Kind == KindAcknowledgement {
+	case KindAcknowledgement:
 		copy(id[:], r.Value)
+	default:
 	}
 	return DeriveItemKey(inboxKey, id)
 }

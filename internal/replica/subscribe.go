@@ -137,7 +137,7 @@ func (v *Replica) handleWatchCheck(request *rpc.Request, check *message.WatchChe
 	reply := new(message.WatchCheckReply)
 	for index, state := range check.States {
 		vote, _ := v.voteOnRead(&message.Read{Key: state.Key})
-		if v.isInformed(state.Key, vote) && vote.Version.Compare(state.Version) <= 0 && (state.IsExpired || !vote.Expired) {
+		if v.isInformed(state.Key, vote) && !record.IsChange(state.Key, vote.Version, state.Version) && (state.IsExpired || !vote.Expired) {
 			reply.CurrentMask |= 1 << index
 		}
 		if v.subscriptions.find(state.Key, request.From) != nil {
@@ -147,7 +147,13 @@ func (v *Replica) handleWatchCheck(request *rpc.Request, check *message.WatchChe
 	request.Reply(reply)
 }
 
+// handleWriteStored takes the announcement of a control record for that of a change in its inbox.
 func (v *Replica) handleWriteStored(_ *rpc.Request, stored *message.WriteStored) {
+	listingKey := record.DeriveListingKey(stored.Key)
+	if watched := v.subscriptions.byKey[listingKey]; watched != nil {
+		watched.stored = v.findEntry(listingKey).Version
+		v.notifySubscribers(listingKey, watched)
+	}
 	watched := v.subscriptions.byKey[stored.Key]
 	if entry, _ := v.store.Lookup(stored.Key); watched != nil && stored.Version.Compare(entry.Version) >= 0 {
 		if watched.stored = stored.Version; stored.Version == entry.Version {
@@ -159,6 +165,9 @@ func (v *Replica) handleWriteStored(_ *rpc.Request, stored *message.WriteStored)
 // scheduleNotifications runs after the store has accepted r.
 func (v *Replica) scheduleNotifications(r *record.Record) {
 	key := r.Key()
+	if r.IsInInbox() {
+		key = record.DeriveListingKey(key)
+	}
 	switch watched := v.subscriptions.byKey[key]; {
 	case watched == nil:
 	case watched.stored == r.Version():
@@ -170,7 +179,7 @@ func (v *Replica) scheduleNotifications(r *record.Record) {
 }
 
 func (v *Replica) notifySubscribers(key keyspace.Key, watched *watchedKey) {
-	entry, _ := v.store.Lookup(key)
+	entry := v.findEntry(key)
 	notification := message.Notification{Key: key, Version: entry.Version, IsStored: entry.Version == watched.stored}
 	if watched.current != nil && *watched.current == notification {
 		return

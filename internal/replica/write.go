@@ -121,7 +121,7 @@ func (v *Replica) checkRecords(membership Membership, records []*record.Record) 
 	case slices.ContainsFunc(records, isInvalid):
 		return message.VoteInvalid
 	}
-	return message.VoteSaved
+	return v.checkCollections(records)
 }
 
 // change is the part of a write that the store lacks.

@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/routing"
@@ -41,7 +42,16 @@ type Result struct {
 	// Record is nil if the key was never written.
 	Record  *record.Record
 	Expired bool
+	// Listing is set instead of Record for a listing key.
+	Listing *quorum.Listing
 	Err     error
+}
+
+func (r Result) getVersion() record.Version {
+	if r.Listing != nil {
+		return r.Listing.ComputeVersion()
+	}
+	return quorum.NewCandidate(r.Record).Version
 }
 
 // Reader is the client whose keys a Set watches.

@@ -107,9 +107,12 @@ func (w *watch) subscribe(s *subscription, shareCount int) {
 		}
 		s.isAccepted = reply.IsAccepted
 		s.failureCount, s.cancelStep = 0, set.env.After(duration, func() { w.subscribe(s, subscriptionCount) })
-		if w.isNewer(reply.Record) {
+		switch {
+		case w.isNewer(reply.Record):
 			w.announce(reply.Record.Version())
-		} else if reply.Record == nil && (w.current.Expired || !reply.IsExpired) {
+		case reply.Record != nil && record.IsListingKey(w.key):
+			w.schedulePoll(0)
+		case reply.Record == nil && (w.current.Expired || !reply.IsExpired):
 			w.markVerified(requestedAt)
 		}
 	})
@@ -145,11 +148,14 @@ func (w *watch) announce(version record.Version) {
 
 func (w *watch) handleNotification(from identity.ID, notification message.Notification) {
 	index := slices.IndexFunc(w.subscriptions[:], func(s subscription) bool { return s.member.ID == from })
-	if index < 0 || notification.Version.Compare(w.version) <= 0 || notification == w.subscriptions[index].notification {
+	if index < 0 || !record.IsChange(w.key, notification.Version, w.version) || notification == w.subscriptions[index].notification {
 		return
 	}
 	s := &w.subscriptions[index]
-	if s.notification = notification; notification.IsStored {
+	s.notification = notification
+	if notification.IsStored && record.IsListingKey(w.key) {
+		w.schedulePoll(0)
+	} else if notification.IsStored {
 		w.fetchPushed(s)
 	}
 	if s.cancelReview == nil {
@@ -162,8 +168,12 @@ func (w *watch) handleNotification(from identity.ID, notification message.Notifi
 func (w *watch) startReview(s *subscription) {
 	version := s.notification.Version
 	s.cancelReview = w.set.env.After(overload.ExtendTimeout(w.set.transport, agreementTimeout, overload.Reply), func() {
+		if record.IsListingKey(w.key) {
+			// Listing versions have no order, so only the latest notification can be compared.
+			version = s.notification.Version
+		}
 		switch s.cancelReview = nil; {
-		case version.Compare(w.version) > 0:
+		case record.IsChange(w.key, version, w.version):
 			w.schedulePoll(0)
 			s.cancelStep.Stop()
 			w.subscribe(s, subscriptionCount)

@@ -6,7 +6,6 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/record"
 )
@@ -140,12 +139,13 @@ func (w *watch) reportError(err error) {
 
 // reviewResult schedules the next read, and reports whether the listeners may receive result.
 func (w *watch) reviewResult(result Result, isConfirmed bool) (isAccepted bool) {
-	version := quorum.NewCandidate(result.Record).Version
-	if version.Compare(w.announced) > 0 {
+	version := result.getVersion()
+	if record.IsChange(w.key, version, w.announced) {
 		w.announced, w.unconfirmedCount = version, 0
 	}
 	// A version that the client has returned is its minimum, confirmed or not.
-	isAccepted = result.Err == nil && version.Compare(w.version) >= 0 && (isConfirmed || version == w.set.reader.GetMinVersion(w.key))
+	isCurrent := version.Compare(w.version) >= 0 && (isConfirmed || version == w.set.reader.GetMinVersion(w.key))
+	isAccepted = result.Err == nil && (isCurrent || result.Listing != nil)
 	if w.unconfirmed = version; isAccepted {
 		w.unconfirmed = record.Version{}
 	} else if result.Err == nil {
@@ -176,7 +176,7 @@ func (w *watch) accept(result Result, isConfirmed bool) {
 		w.renewSubscriptions(0)
 	}
 	w.set.reader.Remember(result, isConfirmed)
-	version := quorum.NewCandidate(result.Record).Version
+	version := result.getVersion()
 	if version != w.version {
 		w.expiryReadCount = 0
 	}

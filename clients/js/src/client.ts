@@ -1,10 +1,20 @@
 import { type ApiRequest, Connection, type PeerLocation } from "./connection.js";
 import { Deadline, type RequestOptions } from "./deadline.js";
 import { PollenError, hasCode, replaceErrorWithNull } from "./error.js";
+import {
+  type AppendOptions,
+  type Entry,
+  type EntryJson,
+  type InboxLimits,
+  type InboxResult,
+  MAX_ACKNOWLEDGED_COUNT,
+  decodeEntries,
+  streamInbox,
+} from "./inbox.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
 import { decodeOwner } from "./owner.js";
-import { encodeBlobPath, encodeTime } from "./path.js";
+import { encodeBlobPath, encodePath, encodeTime } from "./path.js";
 import { type Precondition, encodePrecondition, rejectPrecondition } from "./precondition.js";
 import { WriteQueue } from "./queue.js";
 import { type Receipt, buildReceipt } from "./receipt.js";
@@ -246,10 +256,64 @@ export class PollenClient {
   async *watch(addresses: string[], { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<Result, void> {
     const filter = new ChangeFilter();
     const normalized = addresses.map((address) => this.#normalizeAddress(address));
-    for await (const json of streamResults(this.#connection, normalized, signal)) {
+    const request: ApiRequest = { method: "POST", path: "/v1/watch", body: JSON.stringify({ addresses: normalized }) };
+    const describeOutage = (detail: string) =>
+      normalized.map((address) => ({ address, outcome: "unavailable", detail }) as ResultJson);
+    for await (const json of streamResults(this.#connection, request, describeOutage, signal)) {
       const result = this.#verifyResult(json.address, json);
       if (filter.admitResult(result)) yield result;
     }
+  }
+
+  /** Saves the inbox name of the peer's owner, to which anyone can append. An existing inbox keeps its entries and gets the limits. */
+  async createInbox(name: string, options: InboxLimits & RequestOptions = {}): Promise<void> {
+    const { strangerCapacity, ticketCapacity, workBits } = options;
+    const body = JSON.stringify({ stranger_capacity: strangerCapacity, ticket_capacity: ticketCapacity, work_bits: workBits });
+    await this.#callAsOwner({ method: "PUT", path: `/v1/inboxes/${encodePath("self", name)}`, body }, options);
+  }
+
+  /** Returns the secret whose holders append to the inbox name without work, within a capacity of their own. Each label has one. */
+  async issueTicket(name: string, label: string, options: RequestOptions = {}): Promise<string> {
+    const request: ApiRequest = { method: "GET", path: `/v1/inbox-tickets/${encodePath("self", name)}`, query: { label } };
+    return (await this.#callAsOwner<{ ticket: string }>(request, options)).ticket;
+  }
+
+  /** Saves value in the inbox at address, signed by the peer's owner, and returns the id of the entry. */
+  async appendEntry(address: string, value: Uint8Array | string, options: AppendOptions = {}): Promise<string> {
+    const query: ApiRequest["query"] = options.ticket === undefined ? {} : { ticket: options.ticket };
+    const request: ApiRequest = { method: "POST", path: `/v1/inboxes/${this.#encodeAddress(address)}`, query, body: value };
+    return (await this.#callAsOwner<{ id: string }>(request, options)).id;
+  }
+
+  /** Returns all saved entries that are not acknowledged. It fails with the code "not_found" if there is no such inbox. */
+  async listEntries(address: string, options?: RequestOptions): Promise<Entry[]> {
+    const request: ApiRequest = { method: "GET", path: `/v1/inboxes/${this.#encodeAddress(address)}` };
+    return decodeEntries((await this.#connection.callJson<{ entries: EntryJson[] }>(request, new Deadline(options))).entries);
+  }
+
+  /** Removes entries from the inbox name of the peer's owner. It is safe to repeat. */
+  async acknowledgeEntries(name: string, ids: string[], options: RequestOptions = {}): Promise<void> {
+    const getOptions = shareTimeout(options);
+    for (let start = 0; start < ids.length; start += MAX_ACKNOWLEDGED_COUNT) {
+      const query = { entry: ids.slice(start, start + MAX_ACKNOWLEDGED_COUNT) };
+      await this.#callAsOwner({ method: "DELETE", path: `/v1/inboxes/${encodePath("self", name)}`, query }, getOptions());
+    }
+  }
+
+  /** Yields the entries of the inbox at address, and all of them again whenever they change. It otherwise follows watch. */
+  watchInbox(address: string, { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<InboxResult, void> {
+    return streamInbox(this.#connection, `/v1/inbox-events/${this.#encodeAddress(address)}`, signal);
+  }
+
+  /** Makes a request that only the peer's key can sign. */
+  async #callAsOwner<Body>(request: ApiRequest, options: SignOptions): Promise<Body> {
+    if (options.key) throw new PollenError("invalid", "this call has no option key: start the peer with that key instead");
+    return this.#connection.callJson({ ...request, owner: this.owner, isWrite: request.method !== "GET" }, new Deadline(options));
+  }
+
+  #encodeAddress(address: string): string {
+    const [owner, ...segments] = this.#normalizeAddress(address).split("/");
+    return encodePath(owner, segments.join("/"));
   }
 
   async #readBlob(owner: string, valueHash: string, options?: BlobReadOptions): Promise<Buffer | null> {

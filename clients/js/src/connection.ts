@@ -1,5 +1,6 @@
 import { type IncomingMessage, request } from "node:http";
 import { join } from "node:path";
+import { stringify as encodeQuery } from "node:querystring";
 import { buffer } from "node:stream/consumers";
 
 import type { Deadline } from "./deadline.js";
@@ -19,7 +20,8 @@ export interface ApiRequest {
   method: "GET" | "PUT" | "POST" | "DELETE";
   /** Percent-encoded already. */
   path: string;
-  query?: Record<string, string>;
+  /** An array repeats its parameter. */
+  query?: Record<string, string | string[]>;
   headers?: Record<string, string>;
   body?: Uint8Array | string;
   /** Makes the outcome of a request without a response unknown. */
@@ -97,7 +99,7 @@ export class Connection {
   ): Promise<IncomingMessage> {
     const options: VerifiedRequestOptions = {
       method,
-      path: `${path}?${new URLSearchParams(query)}`,
+      path: `${path}?${encodeQuery(query)}`,
       headers: {
         ...headers,
         authorization: `Bearer ${token}`,

@@ -15,6 +15,8 @@ export type {
 export type { RequestOptions } from "./deadline.js";
 export { PollenError } from "./error.js";
 export type { ErrorCode } from "./error.js";
+export { MAX_ENTRY_SIZE } from "./inbox.js";
+export type { AppendOptions, Entry, InboxLimits, InboxResult } from "./inbox.js";
 export { OwnerKey } from "./key.js";
 export type { Draft } from "./key.js";
 export { MAX_LARGE_VALUE_SIZE } from "./large.js";

@@ -2,23 +2,23 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { ApiRequest, Connection } from "./connection.js";
 import { PollenError, hasCode } from "./error.js";
-import type { Result, ResultJson } from "./result.js";
+import type { Result } from "./result.js";
 
 const RECONNECT_DELAY_MS = 500;
 /** The time without a connection after which all addresses are unavailable. A restart of the peer takes less. */
 const MAX_DISCONNECTION_MS = 5000;
 
-/** Yields the results of the peer across reconnections, so they can repeat. */
-export async function* streamResults(
+/** Yields the events of request across reconnections, so they can repeat. describeOutage supplies those of a long disconnection. */
+export async function* streamResults<Event>(
   connection: Connection,
-  addresses: string[],
+  request: ApiRequest,
+  describeOutage: (detail: string) => Event[],
   signal?: AbortSignal,
-): AsyncGenerator<ResultJson> {
-  const request: ApiRequest = { method: "POST", path: "/v1/watch", body: JSON.stringify({ addresses }) };
+): AsyncGenerator<Event> {
   let disconnectedAtMs: number | undefined;
   while (!signal?.aborted) {
     try {
-      for await (const json of connection.streamEvents<ResultJson>(request, signal)) {
+      for await (const json of connection.streamEvents<Event>(request, signal)) {
         disconnectedAtMs = undefined;
         yield json;
       }
@@ -27,9 +27,7 @@ export async function* streamResults(
       if (signal?.aborted) return;
       if (!hasCode(error, "connection") && !hasCode(error, "unavailable")) throw error;
       disconnectedAtMs ??= performance.now();
-      if (performance.now() - disconnectedAtMs >= MAX_DISCONNECTION_MS) {
-        for (const address of addresses) yield { address, outcome: "unavailable", detail: String(error) } as ResultJson;
-      }
+      if (performance.now() - disconnectedAtMs >= MAX_DISCONNECTION_MS) yield* describeOutage(String(error));
     }
     await sleep(RECONNECT_DELAY_MS, undefined, { signal }).catch(() => {}); // The loop condition handles an abort.
   }

@@ -37,6 +37,23 @@ const peers = processes.filter(({ role }) => role === "peer");
 const writer = await PollenClient.connect({ dataDirectory: peers[0].data_dir });
 const reader = await PollenClient.connect({ url: peers[1].api_url, token: peers[1].api_token, networkId: writer.networkId });
 
+test("appends, lists, watches and acknowledges entries", async () => {
+  const [name, address] = ["a/.. é", `${reader.owner}/a/.. é`];
+  await assert.rejects(writer.listEntries(address), { code: "not_found" });
+  await reader.createInbox(name, { strangerCapacity: 1 });
+  const states = reader.watchInbox(`self/${name}`);
+  assert.deepEqual((await states.next()).value, { outcome: "ok", entries: [] });
+  const entry = { id: await writer.appendEntry(address, "hello"), sender: writer.owner, value: Buffer.from("hello") };
+  assert.deepEqual(await writer.listEntries(address), [entry]);
+  assert.deepEqual((await states.next()).value, { outcome: "ok", entries: [entry] });
+  await states.return();
+  await assert.rejects(writer.appendEntry(address, "too many"), { code: "quota" });
+  const id = await writer.appendEntry(address, "", { ticket: await reader.issueTicket(name, writer.owner) });
+  const unknownIds = Array.from({ length: 300 }, () => randomBytes(16).toString("hex"));
+  await reader.acknowledgeEntries(name, [entry.id, ...unknownIds, id]);
+  assert.deepEqual(await writer.listEntries(address), []);
+});
+
 for (const key of [undefined, new OwnerKey()]) {
   const signer = key ? "a local key" : "the peer's key";
   const owner = key?.owner ?? writer.owner;

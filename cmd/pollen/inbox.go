@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"pollen.example/pollen"
+)
+
+type inboxCommand struct {
+	Create      inboxCreateCommand      `cmd:"" help:"Create an inbox or change its limits, and print its address."`
+	Ticket      inboxTicketCommand      `cmd:"" help:"Print a secret whose holders append without work, within a capacity of their own."`
+	Append      inboxAppendCommand      `cmd:"" help:"Save an entry from a file or standard input, and print its id."`
+	List        inboxListCommand        `cmd:"" help:"Print the id, sender and quoted value of each entry."`
+	Watch       inboxWatchCommand       `cmd:"" help:"Print the outcome and the entries, and again after each change."`
+	Acknowledge inboxAcknowledgeCommand `cmd:"" help:"Remove entries."`
+}
+
+// signingFlags are those of the commands that need a key and a client.
+type signingFlags struct {
+	clientFlags
+	keyFlag
+}
+
+// useKey is useClient with the key.
+func (f signingFlags) useKey(ctx context.Context, operation func(context.Context, *pollen.Client, *pollen.Key) error) error {
+	key, err := loadKey(f.Key)
+	if err != nil {
+		return err
+	}
+	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error { return operation(ctx, client, key) })
+}
+
+type inboxCreateCommand struct {
+	signingFlags
+
+	StrangerCapacity int        `help:"Unacknowledged entries of all senders without a ticket, or -1 for none (default: 256)."`
+	TicketCapacity   int        `help:"Unacknowledged entries of each ticket, or -1 for none (default: 64)."`
+	WorkBits         int        `help:"Proof of work of an entry without a ticket, or -1 for none (default: 18)."`
+	Name             recordName `arg:"" help:"1 to 255 bytes of UTF-8."`
+}
+
+func (c *inboxCreateCommand) Run(ctx context.Context) error {
+	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
+		address := pollen.Address{Owner: key.Owner(), Name: string(c.Name)}
+		limits := pollen.InboxLimits{StrangerCapacity: c.StrangerCapacity, TicketCapacity: c.TicketCapacity, WorkBits: c.WorkBits}
+		err := client.CreateInbox(ctx, key, address.Name, limits)
+		if err != nil {
+			return err
+		}
+		return c.printResult(map[string]any{"address": address}, formatAddress(address)+"\n")
+	})
+}
+
+type inboxTicketCommand struct {
+	signingFlags
+
+	Name  recordName `arg:"" help:"The name of the inbox."`
+	Label string     `arg:"" help:"Selects one ticket of the inbox, such as a contact's id."`
+}
+
+func (c *inboxTicketCommand) Run(ctx context.Context) error {
+	return c.useKey(ctx, func(_ context.Context, client *pollen.Client, key *pollen.Key) error {
+		text, _ := client.IssueTicket(key, string(c.Name), c.Label).MarshalText() // It never fails.
+		return c.printResult(map[string]any{"ticket": string(text)}, string(text)+"\n")
+	})
+}
+
+type inboxAppendCommand struct {
+	signingFlags
+
+	Ticket  pollen.Ticket `help:"The output of \"pollen inbox ticket\"." placeholder:"TEXT"`
+	Address recordAddress `arg:"" help:"OWNER/NAME."`
+	File    string        `arg:"" default:"-" help:"The value, at most 1024 bytes (default: standard input)."`
+}
+
+func (c *inboxAppendCommand) Run(ctx context.Context) error {
+	value, err := readValue(ctx, c.File, pollen.MaxEntrySize)
+	if err != nil {
+		return err
+	}
+	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
+		id, err := client.AppendEntry(ctx, key, pollen.Address(c.Address), value, c.Ticket)
+		if err != nil {
+			return err
+		}
+		return c.printResult(map[string]any{"id": id}, id.String()+"\n")
+	})
+}
+
+type inboxListCommand struct {
+	clientFlags
+
+	Address recordAddress `arg:"" help:"OWNER/NAME."`
+}
+
+func (c *inboxListCommand) Run(ctx context.Context) error {
+	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+		entries, err := client.ListEntries(ctx, pollen.Address(c.Address))
+		if err != nil {
+			return err
+		}
+		return c.printResult(map[string]any{"entries": entries}, formatEntries(entries))
+	})
+}
+
+// formatEntries returns one line for each entry, with tabs between its fields.
+func formatEntries(entries []pollen.Entry) string {
+	var text strings.Builder
+	for _, entry := range entries {
+		fmt.Fprintf(&text, "%s\t%s\t%q\n", entry.ID, entry.Sender, entry.Value)
+	}
+	return text.String()
+}
+
+type inboxWatchCommand struct {
+	clientFlags
+
+	Count   uint          `help:"Exit after this many states (default: never)."`
+	Address recordAddress `arg:"" help:"OWNER/NAME."`
+}
+
+func (c *inboxWatchCommand) Run(ctx context.Context) (err error) {
+	client, err := c.openClient()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, client.Close()) }()
+	results, err := client.WatchInbox(ctx, pollen.Address(c.Address))
+	if err != nil {
+		return err
+	}
+	stateCount := uint(0)
+	for result := range results {
+		stateCount++
+		err := c.printResult(result, pollen.Result{Err: result.Err}.Outcome()+"\n"+formatEntries(result.Entries))
+		if err != nil || stateCount == c.Count {
+			return err
+		}
+	}
+	return nil
+}
+
+type inboxAcknowledgeCommand struct {
+	signingFlags
+
+	Name recordName       `arg:"" help:"The name of the inbox."`
+	IDs  []pollen.EntryID `arg:"" name:"id" help:"The id of an entry."`
+}
+
+func (c *inboxAcknowledgeCommand) Run(ctx context.Context) error {
+	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
+		err := client.AcknowledgeEntries(ctx, key, string(c.Name), c.IDs...)
+		if err != nil {
+			return err
+		}
+		return c.printResult(struct{}{}, "")
+	})
+}

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/pollentest"
+)
+
+func TestInboxCommands(t *testing.T) {
+	slowtest.Skip(t)
+	s := newShell(t)
+	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{}).File)
+	address := strings.TrimSpace(s.run(0, "keygen").stdout) + "/requests"
+	sender := strings.TrimSpace(s.run(0, "keygen", "--key=sender.key").stdout)
+	s.run(exitNotFound, "inbox", "list", address)
+	require.Equal(t, address+"\n", s.run(0, "inbox", "create", "--stranger-capacity=-1", "requests").stdout)
+	s.runWithInput(exitError, "no ticket", "inbox", "append", "--key=sender.key", address)
+	ticket := strings.TrimSpace(s.run(0, "inbox", "ticket", "requests", sender).stdout)
+	id := strings.TrimSpace(s.runWithInput(0, "two\nlines", "inbox", "append", "--key=sender.key", "--ticket="+ticket, address).stdout)
+	line := id + "\t" + sender + "\t\"two\\nlines\"\n"
+	require.Equal(t, line, s.run(0, "inbox", "list", address).stdout)
+	require.Equal(t, "ok\n"+line, s.run(0, "inbox", "watch", "--count=1", address).stdout)
+	s.run(exitUsage, "inbox", "acknowledge", "requests", "12")
+	s.run(exitNotFound, "inbox", "acknowledge", "--key=sender.key", "requests", id)
+	s.run(0, "inbox", "acknowledge", "requests", id)
+	require.JSONEq(t, `{"entries": []}`, s.run(0, "inbox", "list", "--json", address).stdout)
+}

@@ -1,0 +1,50 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen"
+)
+
+func (a *apiTest) testInboxes(t *testing.T) {
+	const path = "/v1/inboxes/self/a%2Fb"
+	list := call{operation: "listEntries", target: path}
+	appendEntry := func(expectedStatus int, query, value string) string {
+		return a.expect(t, expectedStatus, call{operation: "appendEntry", target: path + query, body: value}).body
+	}
+	a.expect(t, 404, list)
+	appendEntry(404, "", "early")
+	a.expect(t, 400, call{operation: "createInbox", target: path, body: `{"work_bits": 25}`})
+	created := a.expect(t, 200, call{operation: "createInbox", target: path})
+	require.JSONEq(t, `{"entries": []}`, a.expect(t, 200, list).body)
+	_, stream := a.open(t, "GET", call{operation: "watchInbox", target: "/v1/inbox-events/self/a%2Fb"}, 200)
+	events := bufio.NewScanner(stream)
+	require.True(t, events.Scan())
+	require.Equal(t, `data: {"entries":[],"outcome":"ok"}`, events.Text())
+
+	id := decodeJSON[pollen.Entry](t, appendEntry(200, "", "hello")).ID
+	for range 2 {
+		require.True(t, events.Scan())
+	}
+	require.Contains(t, events.Text(), id.String())
+	entries := decodeJSON[pollen.InboxResult](t, a.expect(t, 200, list).body).Entries
+	owner := decodeJSON[map[string]pollen.Address](t, created.body)["address"].Owner
+	require.Equal(t, []pollen.Entry{{ID: id, Sender: owner, Value: []byte("hello")}}, entries)
+
+	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1}`})
+	appendEntry(429, "", "too many")
+	appendEntry(413, "", strings.Repeat("x", pollen.MaxEntrySize+1))
+	appendEntry(400, "?ticket=short", "")
+	ticket := decodeJSON[map[string]string](t, a.expect(t, 200, call{operation: "issueTicket", target: "/v1/inbox-tickets/self/a%2Fb?label=bob"}).body)
+	second := decodeJSON[pollen.Entry](t, appendEntry(200, "?ticket="+ticket["ticket"], strings.Repeat("x", pollen.MaxEntrySize))).ID
+
+	for _, query := range []string{"", "?entry=12", "?entry=" + pollen.EntryID{}.String()} {
+		a.expect(t, 400, call{operation: "acknowledgeEntries", target: path + query})
+	}
+	a.expect(t, 200, call{operation: "acknowledgeEntries", target: path + "?entry=" + id.String() + "&entry=" + second.String()})
+	require.JSONEq(t, `{"entries": []}`, a.expect(t, 200, list).body)
+}
