@@ -42,7 +42,7 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 		assert.Positive(t, summary.ConfigCounts[origin], "active configurations of origin %d", origin)
 	}
 	assert.Empty(t, unusedTactics)
-	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "revoked", "watched"} {
+	for _, name := range []string{"live", "deleted", "expired", "not_found", "blob", "revoked", "watched", "entry_saved", "inbox_listed", "inbox_rotated", "entries_acknowledged"} {
 		assert.Greater(t, summary.OutcomeCounts[name], uint64(seedCount), "results that were %s", name)
 	}
 	for _, name := range []string{

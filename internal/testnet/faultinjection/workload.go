@@ -40,6 +40,8 @@ type workload struct {
 	isRevocationSent, isRevoked bool
 	// watched holds the latest version that each watch has reported.
 	watched map[keyspace.Key]record.Version
+	// inbox is nil in two of three seeds.
+	inbox *inboxWorkload
 }
 
 type client struct {
@@ -70,7 +72,13 @@ func (r *run) startWorkload() env.Cancel {
 	env.Repeat(r.control, heartbeat/2, r.saveDiskImage)
 	stopOperations := env.Repeat(r.control, operationInterval, r.startOperation)
 	stopContention := env.Repeat(r.control, contentionInterval, r.startContention)
+	var stopCollections env.Cancel
+	if r.result.Seed%3 == 1 {
+		r.startInbox()
+		stopCollections = env.Repeat(r.control, inboxInterval, r.startInboxOperation)
+	}
 	return func() {
+		stopCollections.Stop()
 		stopOperations()
 		stopContention()
 	}
@@ -146,6 +154,10 @@ func (r *run) runAudit(skipped []keyspace.Prefix) (failed []keyspace.Prefix) {
 	written := map[keyspace.Key]record.Version{}
 	for _, key := range pending {
 		r.retry(r.read, key, func() { r.retry(r.write, key, func() { written[key] = r.clients[0].newest[key] }) })
+	}
+	if r.inbox != nil && !slices.Contains(skipped, r.getInboxKey().Prefix(maxDepth)) {
+		pending = append(pending, r.getInboxKey())
+		r.auditInbox(func() { written[r.getInboxKey()] = record.Version{} })
 	}
 	r.waitUntil(auditTimeout, func() bool {
 		pending = slices.DeleteFunc(pending, func(key keyspace.Key) bool {
