@@ -6,6 +6,7 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/store"
@@ -22,6 +23,8 @@ const (
 	stageCheckInterval = 500 * time.Millisecond
 	// minCopySourceCount is the least number of members for a copy, in which one lists what another supplies.
 	minCopySourceCount = 4
+	// maxRepeatCount limits the further merges that one inbox can cause.
+	maxRepeatCount = 3
 	// maxQuotaMultiple is the size of a Collection as a multiple of the quota of a range. Updates may fill that twice.
 	maxQuotaMultiple = 4
 )
@@ -84,12 +87,33 @@ func (r *read) startStage(next stage) {
 		return
 	}
 	threshold := min(slots.Count(), config.Quorum())
-	r.cancelStage = r.sync.Merge(statesync.Merge{
+	r.merge(statesync.Merge{
 		Sources: config, Excluded: config.AllSlots() &^ slots, Prefix: prefix,
 		BuildScope: func() statesync.Scope { return r.source.Scope },
 		Threshold:  threshold, SpareCount: slots.Count() - threshold, Grace: spareTimeout,
 		IsUnlimited: next == stageMergeAll, OnMerged: r.recordMerged,
-	}, r.finish)
+	}, nil, map[keyspace.Key]int{})
+}
+
+// merge runs options, and then again for the collection of each control record in pending or that it has fetched. Such a
+// record can drop an entry whose carried copy the members lacked when they were compared.
+func (r *read) merge(options statesync.Merge, pending []keyspace.Key, repeatCounts map[keyspace.Key]int) {
+	before := r.sync.Store.Snapshot()
+	r.cancelStage = r.sync.Merge(options, func() {
+		for changed := range r.sync.Store.Snapshot().Diff(before, options.Prefix) {
+			if record.IsControlKey(changed.Key) && repeatCounts[changed.Key] < maxRepeatCount {
+				pending = append(pending, changed.Key)
+				repeatCounts[changed.Key]++
+			}
+		}
+		if len(pending) == 0 {
+			r.finish()
+			return
+		}
+		options.Prefix, options.OnMerged = pending[0].Prefix(record.SharedKeyBits), nil
+		r.progressAt = r.client.env.Now()
+		r.merge(options, pending[1:], repeatCounts)
+	})
 }
 
 // startCopies copies each half by itself, because one copy has only half of the calls that the transport allows.
