@@ -22,7 +22,7 @@ type seedSample struct {
 	remainingUses int
 }
 
-// SampleSeedPeers returns up to count distinct peers that are reachable at their verified address. The
+// SampleSeedPeers returns up to count distinct peers that publish their verified address. The
 // caller must not modify them. A large registry returns each sample a few times, because drawing one
 // costs more than the rest of a renewal.
 func (r *Registry) SampleSeedPeers(count int, random *rand.Rand, now time.Duration) []ring.Contact {
@@ -38,13 +38,18 @@ func (r *Registry) drawSeedPeers(count int, random *rand.Rand, now time.Duration
 		if entry == nil || !entry.IsLive(now) || entry.isSilent || !entry.IsDirect() {
 			continue
 		}
-		if entry.Contact.IsTranslated && attempt < count*attemptsPerSeedPeer/2 {
-			// Each peer that it helps costs its router a mapping, so others go first.
+		if entry.Contact.IsTranslated && attempt < count*attemptsPerSeedPeer/2 || entry.Contact.IsUnconfirmed && attempt < count*attemptsPerSeedPeer*3/4 {
+			// Others go first: each peer that it helps costs its router a mapping, or it cannot relay.
 			continue
 		}
 		if !slices.ContainsFunc(seedPeers, func(seedPeer ring.Contact) bool { return seedPeer.ID == entry.Contact.ID }) {
-			seedPeers = append(seedPeers, *entry.Contact)
+			seedPeers = append(seedPeers, entry.Contact.ToMember().ToContact())
 		}
 	}
 	return seedPeers
+}
+
+// HasUnconfirmedAddress reports whether any entry has an address that is neither declared nor confirmed.
+func (r *Registry) HasUnconfirmedAddress() bool {
+	return slices.ContainsFunc(r.entries, func(entry *Entry) bool { return entry.Contact.IsUnconfirmed })
 }

@@ -63,7 +63,7 @@ func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes 
 	tierKeys := listTierKeys(key, home, tier)
 	for _, tierKey := range tierKeys[:min(len(tierKeys), int(tierGroupCounts[tier]))] {
 		group := c.router.FindRoute(tierKey)
-		if group != nil && group.Monitors&group.Frontends != 0 {
+		if group != nil && group.Monitors&group.Config.Reachable() != 0 {
 			t.groups = append(t.groups, group)
 		}
 		if group == nil || !group.IsConfirmedSince(c.env.Now()-maxTierRouteAge) {
@@ -78,7 +78,7 @@ func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes 
 func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
 	for draw := 0; draw < maxAggregatorDraws && len(sample) < count && len(t.groups) > 0; draw++ {
 		group := t.groups[t.client.env.Random().IntN(len(t.groups))]
-		slots := slices.Collect((group.Monitors & group.Frontends).All())
+		slots := slices.Collect((group.Monitors & group.Config.Reachable()).All())
 		drawn := group.Config.Members[slots[t.client.env.Random().IntN(len(slots))]]
 		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.Config.FindSlot(drawn.ID) < 0)
 		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {

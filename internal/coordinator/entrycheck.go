@@ -72,7 +72,7 @@ func (s *Supervisor) startEntryChecker(open OpenProbeSocket) {
 func (s *Supervisor) checkEntry(g *group) {
 	state, config := &g.health.entry, g.config()
 	monitors := slices.Collect(config.Monitors().All())
-	if s.entryChecker == nil || state.isChecking || len(monitors) == 0 {
+	if s.entryChecker == nil || state.isChecking {
 		return
 	}
 	first, wasServing := config.FindSlot(state.answeredID), g.health.diagnosis.isServing()
@@ -91,10 +91,10 @@ func (s *Supervisor) checkEntry(g *group) {
 
 // pingMonitors ends the check of state if a member in slots answers, and otherwise runs onFailure.
 func (s *Supervisor) pingMonitors(state *entryState, config *ring.Config, slots []int, onFailure func()) {
-	failureCount, options := 0, rpc.CallOptions{Timeout: probeTimeout, IsAddressFixed: true}
+	failureCount, options := 0, rpc.CallOptions{Timeout: probeTimeout}
 	for _, slot := range slots {
 		member := config.Members[slot]
-		s.entryChecker.endpoint.Call(ring.Contact{ID: member.ID, Address: member.Address}, &message.Ping{}, options, func(_ message.Message, err error) {
+		s.entryChecker.endpoint.Call(config.Contact(slot), &message.Ping{}, options, func(_ message.Message, err error) {
 			if err == nil {
 				*state = entryState{answeredID: member.ID}
 			} else if failureCount++; failureCount == len(slots) {
@@ -109,6 +109,6 @@ func diagnoseEntry(state entryState, diagnosis Diagnosis) Diagnosis {
 	if !diagnosis.isServing() || state.failureCount < maxEntryFailures {
 		return diagnosis
 	}
-	return Diagnosis{HealthUnavailable, "New clients cannot reach the group: its public members answer the supervisor, but not a request from another port.",
-		"Open their UDP ports in their firewalls, or start more peers with a public address. If clients do reach them, let the supervisor's firewall pass the replies to its other ports."}
+	return Diagnosis{HealthUnavailable, "New clients cannot reach the group: its members answer the supervisor, but not a request from another port, directly or through their relays.",
+		"Open their UDP ports in their firewalls, or start peers with --public-address. If clients do reach them, let the supervisor's firewall pass the replies to its other ports."}
 }

@@ -12,6 +12,10 @@ import (
 // all take part, and lets an existing ring show itself through its bootstrap peers.
 const genesisDelay = time.Second
 
+// maxConfirmationDelay is the longest further wait for peers that test their addresses. Only peers without
+// recent contact can do that for each other, and the members of a group soon all have contact.
+const maxConfirmationDelay = 6 * time.Second
+
 // genesis is the state of a network that has no ring yet.
 type genesis struct {
 	// isAllowed mirrors the mark that AllowGenesis sets.
@@ -46,6 +50,9 @@ func (s *Supervisor) reviewGenesis() {
 	}
 	s.takeCensus()
 	if s.registryCounts.LeaseCount < s.network.GenesisPeers {
+		return
+	}
+	if now < s.genesis.dueAt+maxConfirmationDelay && s.registry.HasUnconfirmedAddress() {
 		return
 	}
 	s.registry.EndProbation()
@@ -93,9 +100,11 @@ func (s *Supervisor) createRing(samples [][]*ring.Contact) {
 func (s *Supervisor) draftConfig(prefix keyspace.Prefix, contacts []*ring.Contact) *ring.Config {
 	config := &ring.Config{Ref: ring.Ref{Prefix: prefix}, NetworkID: s.network.ID, ListNumber: s.allocateListNumber()}
 	config.SetOrderer(s.chooseOrderer(prefix))
+	var candidates []ring.Contact
 	for _, contact := range contacts {
-		config.Members = append(config.Members, contact.ToMember())
+		config.Members, candidates = append(config.Members, contact.ToMember()), append(candidates, *contact)
 	}
+	config.SetOutsideRelays(candidates)
 	return config
 }
 

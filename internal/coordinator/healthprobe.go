@@ -38,9 +38,6 @@ type healthProbe struct {
 	// partialCount is the number of members that give only partial votes.
 	partialCount                        int
 	newerCount, stalledCount, passCount int
-	// entryCount is the number of answers that satisfy isClientEntry.
-	entryCount int
-	needsEntry bool
 }
 
 func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
@@ -60,9 +57,7 @@ func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
 
 func (p *healthProbe) isFull() bool { return p.askedCount == p.config.Size() }
 
-func (p *healthProbe) hasPassed() bool {
-	return 4*p.passCount >= 3*p.askedCount && (p.entryCount > 0 || !p.needsEntry)
-}
+func (p *healthProbe) hasPassed() bool { return 4*p.passCount >= 3*p.askedCount }
 
 func (p *healthProbe) lacksWriteQuorum() bool { return p.isFull() && p.writerCount < p.config.Quorum() }
 
@@ -95,7 +90,7 @@ func (s *Supervisor) startHealthProbes() {
 		if g := s.groups[s.prober.cursor]; !g.health.isProbing && s.env.Now() >= g.health.nextProbeAt && s.isProbed(g) {
 			budget--
 			g.health.isProbing, g.health.nextProbeAt = true, s.env.Now()+s.network.Timing.Heartbeat
-			s.extendProbe(g, s.newHealthProbe(g), sampleSizes[0])
+			s.extendProbe(g, &healthProbe{config: g.config(), slots: s.env.Random().Perm(g.config().Size())}, sampleSizes[0])
 			s.checkEntry(g)
 		}
 	}
@@ -114,9 +109,7 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 		contact := s.findContact(p.config, slot)
 		rpc.Call(s.Transport, contact, request, options, func(reply *message.VoteProbeReply, err error) {
 			if s.prober.callCount--; err == nil {
-				if p.addReply(reply); isClientEntry(p.config, slot, contact) {
-					p.entryCount++
-				}
+				p.addReply(reply)
 				s.contactedAt = s.env.Now()
 				if bytes.HasPrefix(g.proof.Signature[:], reply.SignaturePrefix[:]) {
 					g.countersignedAt = s.env.Now()
@@ -140,7 +133,7 @@ func (s *Supervisor) advanceProbe(g *group, p *healthProbe) {
 	switch {
 	case p.isFull():
 		s.prober.fullProbeCount--
-		s.recordHealth(g, p, diagnoseClientReach(p, diagnoseGroup(p, g.health.lastProbe)))
+		s.recordHealth(g, p, diagnoseGroup(p, g.health.lastProbe))
 		s.pollStalledHandoff(g, p)
 	case p.hasPassed() && !g.health.needsFullProbe:
 		s.recordHealth(g, p, Diagnosis{Health: HealthOK})

@@ -28,9 +28,9 @@ func (m *membership) contactSupervisor() {
 		// The supervisor pushes a list as soon as it has one.
 		interval = m.timing.heartbeat * 3 / 4
 	}
-	// Members without a monitor find each other through the list, so each needs the newest.
+	// Members without a relay find each other through the list, so each needs the newest.
 	suspects := m.detector.ListSuspects(m.config)
-	isDisconnected := m.config.Monitors()&^suspects == 0 && (list == nil || suspects.Count() > m.config.FaultLimit())
+	isDisconnected := m.lacksRelays && (list == nil || suspects.Count() > m.config.FaultLimit())
 	isDue := (isUrgent || list == nil || isOverdue || isDisconnected) && len(m.successors) == 0 && m.tryStartInterval(&m.announcedAt, interval)
 	if isDue && (isDisconnected || m.env.Random().IntN(m.config.Size()) == 0) {
 		m.announce()

@@ -3,6 +3,7 @@ package group_test
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,8 +93,11 @@ func TestLostReportOfANewAddressIsRepeated(t *testing.T) {
 	cluster.CrashPeers(moved)
 	n.MakeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
 	n.RestartPeers(moved)
-	n.WaitUntilHealthy(3*time.Minute, func(configs []*ring.Config) bool {
-		return configs[0].Members[config.FindSlot(moved[0].Key.ID())].Address == moved[0].Host.Address()
+	move := ring.Move{Slot: uint8(config.FindSlot(moved[0].Key.ID())), Endpoint: ring.Endpoint{Address: moved[0].Host.Address()}}
+	n.WaitUntil(3*time.Minute, func() bool {
+		return !slices.ContainsFunc(n.Peers, func(peer *testPeer) bool {
+			return !slices.Contains(peer.Router.FindRef(config.Ref).Hints.Moves, move)
+		})
 	})
 }
 

@@ -20,8 +20,6 @@ type candidateSet struct {
 	// advancedAt is when states was last reset, or the reports first skipped skippedCount candidates.
 	advancedAt   time.Duration
 	skippedCount int
-	// hidden are the candidates behind NAT that must give way to reachable ones.
-	hidden []uint16
 }
 
 type candidateState struct {
@@ -45,8 +43,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	}
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures() | m.awaited&^m.listDeferredSuspects()
-	local.Skipped = slices.Clone(proposal.Skipped)
-	m.skipHiddenCandidates(list, &local)
+	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
 	filled := assignSlots(m.config, list, &local, ring.MaxGroupSize)
 	expected := slices.Clone(filled.chosen)
 	if list != nil && int(list.Size) < m.config.Size() {
@@ -60,7 +57,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 		expected, postponed = expected[:urgentCount], expected[urgentCount:]
 	}
 	for _, index := range invited {
-		m.invite(index, defersCopy || slices.Contains(postponed, index) || slices.Contains(m.candidates.hidden, index))
+		m.invite(index, defersCopy || slices.Contains(postponed, index))
 	}
 	m.invitedCount = len(expected)
 	m.copiedCount = len(slices.DeleteFunc(expected, func(index uint16) bool { return !m.candidates.states[index].copied }))
@@ -74,8 +71,8 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	}
 	haveAnswered = true
 	for _, index := range chosen {
-		if state, isHidden := m.candidates.states[index], slices.Contains(m.candidates.hidden, index); !state.copied || isHidden {
-			laggingCount, haveAnswered = laggingCount+1, haveAnswered && state.answered && !isHidden
+		if state := m.candidates.states[index]; !state.copied {
+			laggingCount, haveAnswered = laggingCount+1, haveAnswered && state.answered
 		}
 	}
 	return laggingCount, haveAnswered

@@ -22,7 +22,9 @@ func draftSuccessor(current *ring.Config) *ring.Config {
 // DeriveMembers returns the successor of current that a TransitionMembers proposal stands for.
 // It replaces so few members that the continuing ones can form the next quorum, and keeps minSize slots.
 func DeriveMembers(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *ring.Config {
-	return assignEpochSlots(current, list, proposal, minSize).next
+	a := assignEpochSlots(current, list, proposal, minSize)
+	a.selectRelays()
+	return a.next
 }
 
 func assignEpochSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *assignment {
@@ -43,6 +45,15 @@ type assignment struct {
 
 	list     *ring.CandidateList
 	excluded map[identity.ID]bool
+}
+
+// selectRelays completes the relays of the successor, whose members are final.
+func (a *assignment) selectRelays() {
+	var candidates []ring.Contact
+	if a.list != nil {
+		candidates = a.list.Candidates
+	}
+	a.next.SetOutsideRelays(candidates)
 }
 
 // assignSlots applies proposal to current, replacing at most replacementLimit members and removing no slot.

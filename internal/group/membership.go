@@ -30,6 +30,7 @@ type membership struct {
 	leaseRenewal
 	planning
 	recoveryState
+	contactState
 
 	offer     ordererOffer
 	arbiter   *recovery.Arbiter
@@ -40,9 +41,6 @@ type membership struct {
 	published [ring.ClaimKindCount]*ring.Claim
 	// openSignature is nil until the loader has permitted the loading group to open.
 	openSignature *identity.Signature
-	// relays replace those of the configuration while it lacks monitors.
-	relays         []ring.Member
-	relaysPingedAt time.Duration
 
 	cancelTick env.Cancel
 	nextTickAt time.Duration
@@ -151,8 +149,8 @@ func (m *membership) tick() {
 }
 
 func (m *membership) runPeriodicChecks() {
+	m.reviewContacts()
 	m.detector.SendHeartbeats(m.config)
-	m.reviewRelays()
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()

@@ -10,7 +10,7 @@ import (
 	"pollen.example/pollen/internal/wire"
 )
 
-// initialEpochCount is the number of epochs after genesis in which wrong addresses are common.
+// initialEpochCount is the number of epochs after genesis in which untested addresses are common.
 const initialEpochCount = 4
 
 // maxResizeRound is the last agreement round in which a resize precedes a replacement.
@@ -53,7 +53,7 @@ func (m *membership) reviewPlan() {
 	}
 	transition := m.chooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal) && !m.config.IsListExhausted()
+	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal.Moves) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -64,11 +64,11 @@ func (m *membership) reviewPlan() {
 		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.chosen)
 	}
 	next, now := uncapped.next, m.env.Now()
-	// A few new addresses wait for the batch interval. Failures were batched before they were reported.
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0 || m.hasManyMoves(proposal)
+	// A few new addresses need no epoch. Failures were batched before they were reported.
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0 || m.hasManyMoves(proposal.Moves)
 	// A new epoch makes an order void that came too late.
 	isUrgent = isUrgent || m.ordered != nil
-	if !hasTransition && !isUrgent && slices.Equal(next.Members, m.config.Members) || m.isProofFull() {
+	if !hasTransition && !isUrgent || m.isProofFull() {
 		m.pendingSince, m.dueSince = 0, 0
 		return
 	}
@@ -89,9 +89,6 @@ func (m *membership) reviewPlan() {
 	case next.Size() > m.config.Size() && laggingCount > next.FaultLimit():
 		// Writes would pause until enough of the added members have finished their copy.
 		timeout = m.timing.retention
-	case !isUrgent && len(uncapped.chosen) == 0:
-		// After genesis every group has new addresses. Their epochs must not coincide.
-		timeout += m.timing.batch * time.Duration(m.hash[1]) / 256
 	}
 	// Members become due at nearly the same time, or else the first round would time out.
 	switch remaining := m.pendingSince + timeout - now; {
@@ -103,7 +100,7 @@ func (m *membership) reviewPlan() {
 	case !hasTransition && !haveAnswered && m.isSkippingCandidates() && (!m.hasManyVacancies(proposal) || m.countAnswered(uncapped.chosen) == 0):
 		// The timeout would give slots, also those of running members, to candidates that have left.
 		m.scheduleTick(m.timing.overdue)
-	case hasTransition || isUrgent && areCopied || remaining <= 0:
+	case hasTransition || areCopied || remaining <= 0:
 		m.dueSince = now
 	default:
 		m.scheduleTick(remaining)
@@ -137,13 +134,6 @@ func (m *membership) isSlackLow(missing ring.Slots) bool {
 	return missing.Count() > (m.config.FaultLimit()+1)/3
 }
 
-// hasManyMoves reports whether the new addresses in proposal are worth an epoch at once. Members
-// report their own, so only the first epochs, which predate NAT detection, accept fewer than
-// colluders could report.
-func (m *membership) hasManyMoves(proposal *message.Proposal) bool {
-	return len(proposal.Moves) > m.config.FaultLimit() || m.config.Epoch <= initialEpochCount && len(proposal.Moves) > m.config.Size()/8
-}
-
 func (m *membership) isProofFull() bool {
 	stepCount := len(m.proof.Steps)
 	return stepCount >= ring.MaxProofSteps-2 || stepCount > 1 && len(wire.Encode(m.proof)) > ring.MaxProofSize
@@ -152,13 +142,7 @@ func (m *membership) isProofFull() bool {
 // buildMemberProposal returns the member changes that the reports justify.
 func (m *membership) buildMemberProposal() *message.Proposal {
 	list := m.findList()
-	proposal := &message.Proposal{ListNumber: getListNumber(list), Vacant: m.listVacantSlots(), Skipped: m.listFailedCandidates(list)}
-	for statement := range m.pool.All(ring.ClaimReport) {
-		if endpoint := statement.Report.Endpoint; endpoint != m.config.Members[statement.Slot].Endpoint() {
-			proposal.Moves = append(proposal.Moves, ring.Move{Slot: statement.Slot, Endpoint: endpoint})
-		}
-	}
-	return proposal
+	return &message.Proposal{ListNumber: getListNumber(list), Vacant: m.listVacantSlots(), Skipped: m.listFailedCandidates(list), Moves: m.listMoves()}
 }
 
 // BuildProposal returns what the member proposes when no value is locked.

@@ -88,7 +88,7 @@ func (m *membership) publishReport() {
 	report := &ring.Report{
 		Suspects:         m.listReportedSuspects(),
 		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
-		FailedCandidates: m.listSkippedCandidates(),
+		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
 		Endpoint:         self.Endpoint(),
 		Stall:            m.stall,
 	}
@@ -151,10 +151,11 @@ func (m *membership) hasManySuspects() bool {
 	return 2*m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
 }
 
-// isReportOpen reports whether the member's own report has yet to take effect. A resignation or a new
-// address needs no other signer, so only the next epoch shows that it has arrived.
+// isReportOpen reports whether the member's own report has yet to take effect. A resignation needs no other
+// signer, so only the next epoch shows that it has arrived. A new address is repeated for some heartbeats.
 func (m *membership) isReportOpen(own *ring.Report) bool {
-	isAboutItself := own.Suspects.Has(m.slot) || own.Endpoint.Address != m.config.Members[m.slot].Address
+	hasMoved := own.Endpoint.Address != m.config.Members[m.slot].Address && m.env.Now()-m.reportedAt < 3*m.timing.heartbeat
+	isAboutItself := own.Suspects.Has(m.slot) || hasMoved
 	return isAboutItself || own.Suspects&^m.listVacantSlots() != 0 || !isSubset(own.FailedCandidates, m.listFailedCandidates(m.findList()))
 }
 

@@ -89,7 +89,7 @@ func (g *Manager) SetWithdrawing(isWithdrawing bool) {
 // addResignation makes a resigning member accuse itself in report. A member with a failed disk does not ask
 // for a recovery: an order that counted on its promise would only stop the reads of the others.
 func (m *membership) addResignation(report *ring.Report) {
-	if m.manager.IsResigning() || m.shouldYieldToReachableCandidate() {
+	if m.manager.IsResigning() {
 		report.Suspects = report.Suspects.With(m.slot)
 	}
 	if m.manager.disk.hasFailed {

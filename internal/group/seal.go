@@ -56,7 +56,11 @@ func (g *Manager) ApplyResets() {
 // they are the only peers that a group knows beside its own members.
 func (g *Manager) SampleCandidates(count int) (sample []ring.Contact) {
 	for _, m := range g.memberships {
-		sample = append(sample, listReachableCandidates(m.config, m.findList(), ring.MaxGroupSize)...)
+		if list := m.findList(); list != nil {
+			for _, relay := range m.config.SelectStandbyRelays(list.Candidates) {
+				sample = append(sample, relay.ToContact())
+			}
+		}
 	}
 	g.env.Random().Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
 	return sample[:min(count, len(sample))]

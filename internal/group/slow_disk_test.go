@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/group"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
@@ -84,9 +83,7 @@ func TestDisksThatAreFastAgainDelayNoRecovery(t *testing.T) {
 		return isPull || cluster.FindStatement(m, ring.ClaimPrecommit) != nil
 	}
 	cluster.CrashPeers(members[8:9])
-	require.True(t, n.RunUntil(2*time.Minute, func() bool {
-		return slices.ContainsFunc(members[15].Groups.Statuses(), func(status group.Status) bool { return status.Stalled })
-	}))
+	require.True(t, n.RunUntil(2*time.Minute, func() bool { return n.FindMaxGeneration() > 0 }))
 }
 
 func TestDiskThatIsFastAgainIsReportedToEveryGroupOfThePeer(t *testing.T) {

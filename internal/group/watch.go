@@ -15,7 +15,7 @@ func (m *membership) watchMembers() {
 		m.watcher.RequireReplies(accusers | m.detector.ListSuspects(m.config))
 	}
 	monitors, accused := m.config.Monitors(), m.listAccused()
-	if 3*(monitors&m.detector.ListSuspects(m.config)).Count() > 2*monitors.Count() || monitors == 0 {
+	if 3*(monitors&m.detector.ListSuspects(m.config)).Count() > 2*monitors.Count() {
 		// Too few monitors may be left to notice silence.
 		accused = m.config.AllSlots()
 	}

@@ -64,27 +64,32 @@ type Ack struct{}
 // Code implements wire.Value.
 func (*Ack) Code(*wire.Codec) {}
 
-// DialRequest asks a peer to have Dialer send a DialBack to the verified source address of the
-// request. A peer that is Dialer itself sends it from a new port. The reply is a DialReply.
+// DialRequest asks a peer to have Dialer send a DialBack to Port at the verified source address of the
+// request. The reply is a DialReply.
 type DialRequest struct {
 	Dialer ring.Member
-	// Port, unless it is zero, replaces the source port: the sender's router forwards that one.
-	Port uint16
+	Port   uint16
+	Nonce  uint64
 }
 
 // Code implements wire.Value.
 func (m *DialRequest) Code(c *wire.Codec) {
 	m.Dialer.Code(c)
 	wire.Uint(c, &m.Port)
+	wire.Uint(c, &m.Nonce)
 }
 
 // DialOrder passes a DialRequest on to the dialer. The reply is a DialReply.
 type DialOrder struct {
 	Target ring.Member
+	Nonce  uint64
 }
 
 // Code implements wire.Value.
-func (m *DialOrder) Code(c *wire.Codec) { m.Target.Code(c) }
+func (m *DialOrder) Code(c *wire.Codec) {
+	m.Target.Code(c)
+	wire.Uint(c, &m.Nonce)
+}
 
 // DialReply reports whether the dialer has sent its DialBack.
 type DialReply struct {
@@ -96,10 +101,13 @@ func (m *DialReply) Code(c *wire.Codec) { c.Flags(&m.Dialed) }
 
 // DialBack is a one-way message whose arrival shows that its receiver accepts unsolicited
 // datagrams.
-type DialBack struct{}
+type DialBack struct {
+	// Nonce is that of the DialRequest.
+	Nonce uint64
+}
 
 // Code implements wire.Value.
-func (*DialBack) Code(*wire.Codec) {}
+func (m *DialBack) Code(c *wire.Codec) { wire.Uint(c, &m.Nonce) }
 
 // RelayRequest asks a reachable peer to become or stay a relay of the sender.
 type RelayRequest struct{}
@@ -112,15 +120,11 @@ type RelayReply struct {
 	Accepted bool
 	// Observed is the source address of the request.
 	Observed netip.AddrPort
-	// IsFull says that the peer relays, but for too many others.
-	IsFull bool
-	// IsProvisional says that the peer claims its address only because it has found no other relay.
-	IsProvisional bool
 }
 
 // Code implements wire.Value.
 func (m *RelayReply) Code(c *wire.Codec) {
-	c.Flags(&m.Accepted, &m.IsFull, &m.IsProvisional)
+	c.Flags(&m.Accepted)
 	c.Address(&m.Observed)
 }
 

@@ -55,7 +55,7 @@ func detectAmongDualStackSeedPeers(t *testing.T, seed uint64, hasIPv4 bool) ring
 		seedPeers = append(seedPeers, startMonitor(index, Options{PublicAddress: address}).contact)
 	}
 	m := startMonitor(0, Options{FindSeedPeers: func(int) []ring.Contact { return seedPeers }})
-	require.True(t, network.RunUntil(time.Minute, func() bool { return m.settled }))
+	require.True(t, network.RunUntil(time.Minute, func() bool { return m.contact.IsReachable() }))
 	return m.contact
 }
 
@@ -71,7 +71,7 @@ func TestRecheckFindsANewPortMapping(t *testing.T) {
 	p := n.addPeer(link.PortRestricted)
 	n.RunFor(100 * time.Millisecond)
 	p.SetMappedPort(p.link.Address().Port())
-	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
+	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.isDetermined }))
 	require.False(t, p.contact.IsReachable())
 	p.link = link.New(n.topology, link.Profile{Site: p.site}, 1)
 	assert.True(t, n.RunUntil(decisionTimeout, func() bool { return p.contact.IsReachable() }))
@@ -80,8 +80,8 @@ func TestRecheckFindsANewPortMapping(t *testing.T) {
 func TestTunnelledPeerIsNeverReachable(t *testing.T) {
 	n := newTestNetwork(t, 1, 30)
 	p := n.addPeer(link.Public)
-	p.options.NeedsRelays = func() bool { return true }
-	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
+	p.options.CannotAnswerCallers = func() bool { return true }
+	require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.isDetermined }))
 	assert.Len(t, p.contact.Relays, ring.MaxRelays)
 	assert.True(t, n.pingFromNewClient(p))
 }

@@ -1,7 +1,6 @@
 package nat
 
 import (
-	"net/netip"
 	"time"
 
 	"pollen.example/pollen/internal/message"
@@ -11,26 +10,24 @@ import (
 const (
 	// keepaliveInterval stays, with its jitter, below the shortest common NAT timeout of 30 s.
 	keepaliveInterval = 18 * time.Second
-	// maxMappingLifetime is above the longest common NAT timeout.
-	maxMappingLifetime = 6 * time.Minute
 	// suspendThreshold is the wall time between keepalives that indicates a suspension.
 	suspendThreshold = 2 * keepaliveInterval
 )
 
-// sendKeepalives probes one partner in turn, which also keeps a full-cone mapping open, and
-// sends heartbeats to the other relays. A failed probe or a new address starts a check.
+// sendKeepalives probes one partner in turn, which also keeps a full-cone mapping open, and sends heartbeats
+// to the other relays. A failed probe or a new address starts a check.
 func (m *Monitor) sendKeepalives() {
 	// Round(0) strips the monotonic reading, which may stop during a suspension.
 	now := m.env.WallTime().Round(0)
-	if now.Sub(m.keepaliveTime).Abs() > suspendThreshold || m.contact.IsReachable() && m.needsRelays() {
-		m.repeatCheck()
+	if now.Sub(m.keepaliveTime).Abs() > suspendThreshold || m.isAddressWithheld != m.cannotAnswerCallers() {
+		m.RepeatCheck()
 	}
 	m.keepaliveTime = now
 	m.keepaliveCount++
 	for index, partner := range m.partners {
 		if index == m.keepaliveCount%len(m.partners) {
 			m.probePartner(partner)
-		} else if !m.contact.IsReachable() {
+		} else {
 			m.transport.Send(partner.seedPeer, &message.Heartbeat{})
 		}
 	}
@@ -43,11 +40,9 @@ func (m *Monitor) probePartner(partner observation) {
 			m.requestCheck()
 		}
 	}
-	if m.contact.IsReachable() {
+	if len(m.contact.Relays) == 0 {
 		collectObservations(m, seedPeers, &message.Ping{}, getObservedAddress, compare)
 	} else {
-		collectObservations(m, seedPeers, &message.RelayRequest{}, m.getAcceptedAddress, compare)
+		collectObservations(m, seedPeers, &message.RelayRequest{}, getAcceptedAddress, compare)
 	}
 }
-
-func getObservedAddress(pong *message.Pong) netip.AddrPort { return pong.Observed }

@@ -1,16 +1,11 @@
-// Package nat finds out, from other peers only, whether the local peer accepts unsolicited
-// datagrams, and keeps its published contact valid.
+// Package nat maintains the contact of the local peer: the address that other peers observe, and its relays.
 //
-// A check takes the address that most seed peers observe, and asks other peers through them to dial
-// it back. A dial-back counts only between peers without recent contact, so that no NAT mapping
-// explains it. Without such peers, the observers dial an address of a local interface from new ports.
-// A peer that is not reachable publishes relays instead. If nobody can dial back and there is no previous
-// result, a peer claims an address of its own interfaces, because a new network would otherwise have no relays.
+// Every peer keeps relays, so its address is only a hint. It is reachable, and relays for others, only at an address
+// that is declared or confirmed. Two dial-backs confirm an address if they come from hosts without recent contact, so
+// that no NAT mapping explains them. Two that do not arrive refute it, and the peer then publishes none. Without
+// such evidence, the address is published as unconfirmed. Evidence belongs to one address, and outlasts a restart.
 //
-// A filter that ignores remote ports passes new ports too. So a peer that has needed relays makes only a provisional
-// claim on that evidence: after an outage of all relays, and until one accepts it whose own claim is not provisional.
-//
-// A reachable address that is on no local interface is flagged as translated. Its router holds a
+// An address that is on no local interface is flagged as translated. Its router holds a
 // mapping for each remote peer, so clients avoid it, and it rarely relays.
 package nat
 
@@ -19,41 +14,55 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/wire"
 )
 
 const (
 	// A check that is inconclusive, or finds too few relays, is repeated with backoff.
 	minCheckInterval = time.Second
 	maxCheckInterval = 5 * time.Minute
-	// maxOfflineInterval limits the backoff while no seed peer answers or relays.
+	// maxOfflineInterval limits the backoff while the peer has neither a relay nor a reachable address.
 	maxOfflineInterval = 15 * time.Second
 	// settledCheckInterval separates the checks of a peer whose situation is known.
 	settledCheckInterval = 30 * time.Minute
+	// maxSeedRequestInterval is the backoff up to which an inconclusive check asks for new seed peers.
+	maxSeedRequestInterval = 4 * time.Second
 )
 
-// Options configure a Monitor.
+// Evidence is what dial-backs have shown about one address.
+type Evidence struct {
+	Address                netip.AddrPort
+	IsConfirmed, IsRefuted bool
+}
+
+// Code implements wire.Value.
+func (e *Evidence) Code(c *wire.Codec) {
+	c.Address(&e.Address)
+	c.Flags(&e.IsConfirmed, &e.IsRefuted)
+}
+
+// Options configure a Monitor. All callbacks are optional.
 type Options struct {
-	// PublicAddress, if set, declares the peer reachable there and disables all checks.
+	// PublicAddress, if set, declares the peer reachable there.
 	PublicAddress netip.AddrPort
-	// FindSeedPeers returns up to count peers that are believed to be reachable.
+	// ListBootstrapPeers returns the entries of the network file. One that names the peer declares its address. The others
+	// never dial back: a discovery opens a NAT mapping to them, of which neither transport keeps a record.
+	ListBootstrapPeers func() []ring.Contact
+	// FindSeedPeers returns up to count random peers that have an address.
 	FindSeedPeers func(count int) []ring.Contact
-	// IsBootstrapAddress, if set, names the peers that never dial back: a discovery opens a NAT mapping
-	// to them, of which neither transport keeps a record.
-	IsBootstrapAddress func(address netip.AddrPort) bool
-	// NeedsRelays, if set, reports that the peer cannot answer callers at an address of its own.
-	NeedsRelays func() bool
-	// IsLocalAddress, if set, reports whether an interface of the host has address. Any other
-	// address is published as translated.
+	// RequestSeedPeers runs when the known seed peers were too few for a check.
+	RequestSeedPeers func()
+	// CannotAnswerCallers reports that the peer must publish no address at present.
+	CannotAnswerCallers func() bool
+	// IsLocalAddress reports whether an interface of the host has address. Any other is published as translated.
 	IsLocalAddress func(address netip.Addr) bool
-	// WasRelayed says that the peer had no address before its restart. It then claims none without a dial-back.
-	WasRelayed bool
-	// WasProvisional says that the peer had a provisional claim before its restart, which it resumes if new ports still pass.
-	WasProvisional bool
-	// OnChange, if set, runs after each check that changes the contact or IsProvisional.
-	OnChange func(ring.Contact)
+	// Evidence is the last argument of OnEvidence before the restart of the peer.
+	Evidence   Evidence
+	OnEvidence func(Evidence)
+	// OnChange runs after each check that changes the contact.
+	OnChange func()
 }
 
 // Monitor maintains the contact of the local peer, and helps other peers to maintain theirs.
@@ -61,29 +70,21 @@ type Monitor struct {
 	env       env.Env
 	transport rpc.Transport
 	options   Options
+	startedAt time.Duration
 
-	contact    ring.Contact
-	determined bool
-	// settled reports whether the reachability of the contact rests on enough evidence.
-	settled bool
-	// confirmedAt is the time of the latest dial-backs that have settled the address.
-	confirmedAt time.Duration
-	// restartedAt is the start of a Monitor with Options.WasRelayed, or zero. Any mapping may date from then.
-	restartedAt time.Duration
-	mappedPort  uint16
-	// wasDialed is set once any check has had a dialer, or from the start with Options.WasRelayed.
-	wasDialed, hasLostAddress bool
-	// blocksNewPorts is set while the latest dial-backs from new ports have not arrived.
-	blocksNewPorts bool
-	// relayedAt is the start of the Monitor, the end of the latest check that began with relays, or the latest reply of a full relay.
-	relayedAt time.Duration
-	// formerRelays are those of the latest contact that had any.
-	formerRelays []ring.Contact
-	// isProvisional is set while the peer claims its address only because it has found no relay.
-	isProvisional bool
-	// hasMetRelay is set once any peer has answered as a relay, which shows that the network is not new.
-	hasMetRelay bool
-	// partners are the relays of a peer behind NAT, or the observers of a reachable one.
+	contact      ring.Contact
+	isDetermined bool
+	evidence     Evidence
+	// testedAt is the time of the dial-backs behind evidence, or zero if they are due again.
+	testedAt time.Duration
+	// confirmers are the hosts whose dial-backs have passed since then. No NAT mapping explains them.
+	confirmers []netip.Addr
+	// isDisputed is set if the latest check has failed to reach the confirmed address.
+	isDisputed bool
+	mappedPort uint16
+	// isAddressWithheld is the result of Options.CannotAnswerCallers in the latest check.
+	isAddressWithheld bool
+	// partners show a change of the address. They are the relays, or else one observer.
 	partners []observation
 
 	// check is nil between checks.
@@ -96,71 +97,58 @@ type Monitor struct {
 	clients        relayClients
 }
 
-// observation is the local address as one seed peer sees it.
-type observation struct {
-	seedPeer ring.Contact
-	address  netip.AddrPort
-}
-
-// New starts a Monitor. It calls neither callback of options before it returns.
+// New starts a Monitor. It calls no callback of options before it returns.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 	m := &Monitor{
-		env: e, transport: t, options: options,
-		contact:       ring.Contact{ID: t.Self(), Address: options.PublicAddress},
-		isProvisional: options.WasProvisional && !options.PublicAddress.IsValid(),
-		determined:    options.PublicAddress.IsValid(),
-		wasDialed:     options.WasRelayed,
-		relayedAt:     e.Now(),
-	}
-	if options.WasRelayed {
-		m.restartedAt = e.Now()
+		env: e, transport: t, options: options, startedAt: e.Now(), evidence: options.Evidence, keepaliveTime: e.WallTime(),
+		contact:      ring.Contact{ID: t.Self(), Address: options.PublicAddress},
+		isDetermined: options.PublicAddress.IsValid(),
 	}
 	ServeDialBacks(e, t, mux)
 	rpc.Handle(mux, m.handleRelayRequest)
-	if !m.determined {
-		rpc.Handle(mux, func(request *rpc.Request, _ *message.DialBack) {
-			if m.check != nil {
-				m.check.handleDialBack(request)
-			}
-		})
-		m.scheduleCheck(0)
-		m.keepaliveTime = e.WallTime()
-		env.Repeat(e, keepaliveInterval, m.sendKeepalives)
-	}
+	rpc.Handle(mux, m.handleDialBack)
+	m.scheduleCheck(0)
+	env.Repeat(e, keepaliveInterval, m.sendKeepalives)
 	return m
 }
 
 // Contact returns the contact to publish, and false until the first seed peer has answered.
-func (m *Monitor) Contact() (contact ring.Contact, determined bool) { return m.contact, m.determined }
+func (m *Monitor) Contact() (contact ring.Contact, isDetermined bool) {
+	return m.contact, m.isDetermined
+}
 
-// IsProvisional reports whether the address of the contact is withdrawn once a relay answers.
-func (m *Monitor) IsProvisional() bool { return m.isProvisional }
-
-// SetMappedPort reports the external port that the router forwards, or zero. A new mapping repeats
-// the check, and so does the first renewal after the peer has lost its reachability.
+// SetMappedPort reports the external port that the router claims to forward, or zero. A new mapping
+// is tested, and so is each renewal of a refuted one.
 func (m *Monitor) SetMappedPort(port uint16) {
-	if port != m.mappedPort || port != 0 && m.hasLostAddress {
-		m.mappedPort, m.hasLostAddress, m.blocksNewPorts = port, false, false
-		m.repeatCheck()
+	if port != m.mappedPort || port != 0 && m.evidence.IsRefuted {
+		m.mappedPort = port
+		m.RepeatCheck()
 	}
 }
 
-func (m *Monitor) repeatCheck() {
-	switch {
-	case m.options.PublicAddress.IsValid():
-	case m.check != nil:
-		m.env.After(callTimeout, m.repeatCheck)
-	default:
-		m.confirmedAt = 0
-		m.requestCheck()
+// RepeatCheck tests the address again, because the local network has changed.
+func (m *Monitor) RepeatCheck() {
+	if m.check != nil {
+		m.check.isOutdated = true
+		return
+	}
+	m.testedAt, m.confirmers = 0, nil
+	m.requestCheck()
+}
+
+func (m *Monitor) cannotAnswerCallers() bool {
+	return m.options.CannotAnswerCallers != nil && m.options.CannotAnswerCallers()
+}
+
+func (m *Monitor) setEvidence(evidence Evidence) {
+	if evidence == m.evidence {
+		return
+	}
+	m.evidence = evidence
+	if m.options.OnEvidence != nil {
+		m.options.OnEvidence(evidence)
 	}
 }
-
-func (m *Monitor) isTranslated(address netip.AddrPort) bool {
-	return m.options.IsLocalAddress != nil && !m.options.IsLocalAddress(address.Addr())
-}
-
-func (m *Monitor) needsRelays() bool { return m.options.NeedsRelays != nil && m.options.NeedsRelays() }
 
 func (m *Monitor) scheduleCheck(delay time.Duration) {
 	m.stopTimer.Stop()
@@ -175,48 +163,29 @@ func (m *Monitor) requestCheck() {
 	}
 }
 
-// retryCheck schedules the next check with exponential backoff up to maxInterval.
-func (m *Monitor) retryCheck(maxInterval time.Duration) {
+// endCheck schedules the next check: with exponential backoff up to maxInterval, or after settledCheckInterval if that is zero.
+func (m *Monitor) endCheck(maxInterval time.Duration) {
+	isOutdated := m.check.isOutdated
 	m.check = nil
-	m.checkInterval = min(max(minCheckInterval, m.checkInterval*3/2), maxInterval)
-	m.scheduleCheck(env.AddJitter(m.env, m.checkInterval))
+	switch {
+	case isOutdated:
+		m.RepeatCheck()
+	case maxInterval == 0:
+		m.checkInterval = 0
+		m.scheduleCheck(env.AddJitter(m.env, settledCheckInterval))
+	default:
+		m.checkInterval = min(max(minCheckInterval, m.checkInterval*3/2), maxInterval)
+		m.scheduleCheck(env.AddJitter(m.env, m.checkInterval))
+	}
 }
 
-// finishCheck publishes address, or else the partners as relays.
-func (m *Monitor) finishCheck(address netip.AddrPort, partners []observation, settled, isProvisional bool) {
-	contact := ring.Contact{ID: m.contact.ID, Address: address}
-	if !contact.IsReachable() {
-		contact.Relays = listSeedPeers(partners)
-		m.hasLostAddress = m.hasLostAddress || m.contact.IsReachable()
-	} else {
-		contact.IsTranslated = m.isTranslated(address)
-	}
-	switch {
-	case settled && (contact.IsReachable() || len(contact.Relays) == ring.MaxRelays):
-		m.check, m.checkInterval = nil, 0
-		m.scheduleCheck(env.AddJitter(m.env, settledCheckInterval))
-	case isProvisional || !contact.IsReachable() && len(contact.Relays) == 0:
-		m.retryCheck(maxOfflineInterval)
-	default:
-		m.retryCheck(maxCheckInterval)
-	}
-	if len(m.contact.Relays) > 0 {
-		m.relayedAt, m.formerRelays = m.env.Now(), m.contact.Relays
-	}
-	hasChanged := !m.determined || !contact.Equal(m.contact) || isProvisional != m.isProvisional
-	m.contact, m.determined, m.partners, m.settled, m.isProvisional = contact, true, partners, settled, isProvisional
-	if !hasChanged {
+func (m *Monitor) publishContact(contact ring.Contact) {
+	if m.isDetermined && contact.Equal(m.contact) {
 		return
 	}
-	m.env.Logger().Info("contact changed", "reachable", contact.IsReachable(), "relay_count", len(contact.Relays), "settled", settled, "provisional", isProvisional)
+	m.contact, m.isDetermined = contact, true
+	m.env.Logger().Info("contact changed", "reachable", contact.IsReachable(), "address", contact.Address, "relay_count", len(contact.Relays))
 	if m.options.OnChange != nil {
-		m.options.OnChange(contact)
+		m.options.OnChange()
 	}
-}
-
-func listSeedPeers(observations []observation) (seedPeers []ring.Contact) {
-	for _, o := range observations {
-		seedPeers = append(seedPeers, o.seedPeer)
-	}
-	return seedPeers
 }

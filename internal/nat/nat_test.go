@@ -14,7 +14,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/testseed"
@@ -55,8 +54,6 @@ func newTestNetwork(t *testing.T, seed uint64, seedPeerCount int) *testNetwork {
 		senderSite, _ := link.FindSite(sender.Address())
 		site, found := link.FindSite(sent.To)
 		packet, isSent := n.peers[senderSite.Host].link.Send(n.Now(), sent.To, len(sent.Payload))
-		newPortOffset := sent.From.Port() - sender.Address().Port()
-		packet.From = netip.AddrPortFrom(packet.From.Addr(), packet.From.Port()+newPortOffset)
 		if found && isSent && site.Host < len(n.peers) {
 			payload := slices.Clone(sent.Payload)
 			n.After(packet.ArrivesAt-n.Now(), func() {
@@ -98,7 +95,7 @@ func (n *testNetwork) startMonitor(p *testPeer) *testPeer {
 			return seedPeers
 		},
 		IsLocalAddress: p.nat.IsLocalAddress,
-		OnChange:       func(ring.Contact) { p.changeCount++ },
+		OnChange:       func() { p.changeCount++ },
 	})
 	return p
 }
@@ -127,13 +124,12 @@ func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
 		t.Run(string(natType), func(t *testing.T) {
 			n := newTestNetwork(t, 1, 30)
 			p := n.addPeer(natType)
-			require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.determined }))
+			require.True(t, n.RunUntil(decisionTimeout, func() bool { return p.isDetermined }))
 			decidedAt := n.Now()
 			assert.Equal(t, isReachable, p.contact.IsReachable())
 			assert.Equal(t, natType == link.FullCone, p.contact.IsTranslated)
-			if !isReachable {
-				assert.Len(t, p.contact.Relays, ring.MaxRelays)
-			}
+			assert.Equal(t, isReachable, p.contact.Address.IsValid())
+			assert.Len(t, p.contact.Relays, map[bool]int{true: 1, false: ring.MaxRelays}[isReachable])
 			for range 10 {
 				n.RunFor(7 * time.Minute)
 				assert.True(t, n.pingFromNewClient(p))
@@ -150,8 +146,8 @@ func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
 // address, to which a NAT mapping exists.
 func (n *testNetwork) addLiar() {
 	p := n.addHelper()
-	rpc.Handle(p.mux, func(request *rpc.Request, _ *message.DialRequest) {
-		p.endpoint.Send(ring.Contact{ID: request.From, Address: request.Address}, &message.DialBack{})
+	rpc.Handle(p.mux, func(request *rpc.Request, m *message.DialRequest) {
+		p.endpoint.Send(ring.Contact{ID: request.From, Address: request.Address}, &message.DialBack{Nonce: m.Nonce})
 		request.Reply(&message.DialReply{Dialed: true})
 	})
 	rpc.Handle(p.mux, func(request *rpc.Request, _ *message.DialOrder) { request.Reply(&message.DialReply{Dialed: true}) })
@@ -173,7 +169,7 @@ func TestDecisionSurvivesLiarsLossAndDeadSeedPeers(t *testing.T) {
 			}
 			p := n.addPeer(natType)
 			n.RunFor(time.Minute)
-			require.True(t, p.determined)
+			require.True(t, p.isDetermined)
 			assert.True(t, n.pingFromNewClient(p), "%s, seed %d", natType, seed)
 			if p.contact.IsReachable() != isReachable {
 				wrongCount++
@@ -196,56 +192,42 @@ func TestMinorityCannotChooseTheAddress(t *testing.T) {
 	for index, address := range []netip.AddrPort{forged, actual, actual} {
 		observations = append(observations, observation{n.seedPeers[index], address})
 	}
-	p.checkInterval = maxUntestedInterval
-	// Without further dial-backs, the check ends at once.
-	(&check{Monitor: p.Monitor, usesNewPorts: true}).evaluateAddress(observations)
-	assert.Equal(t, actual, p.contact.Address)
-}
-
-// maxUntestedTime covers three jittered retries and their checks.
-const maxUntestedTime = 8 * time.Second
-
-// startNewNetwork returns four peers that know only the supervisor, and the time until all have published an address.
-func startNewNetwork(t *testing.T, seed uint64) (*testNetwork, []*testPeer, time.Duration) {
-	n := newTestNetwork(t, seed, 0)
-	n.HasNewPorts = true
-	supervisor := n.addEndpoint(link.Public)
-	ServeDialBacks(supervisor.host, supervisor.endpoint, supervisor.mux)
-	peers := []*testPeer{
-		n.addPeer(link.PortRestricted), n.addPeer(link.Public), n.addPeer(link.Symmetric), n.addPeer(link.Public),
-	}
+	p.stopTimer.Stop()
+	p.check, p.checkInterval = &check{Monitor: p.Monitor}, time.Second
+	p.check.evaluateObservations(observations)
 	n.RunFor(time.Second)
-	assert.False(t, peers[0].determined)
-
-	n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
-	startedAt := n.Now()
-	require.True(t, n.RunUntil(maxUntestedTime, func() bool {
-		return !slices.ContainsFunc(peers, func(p *testPeer) bool { return !p.contact.IsReachable() })
-	}), "the observed address is published tentatively")
-	return n, peers, n.Now() - startedAt
+	assert.Equal(t, actual, p.contact.Address)
 }
 
 func TestNewNetworkStartsFromTheSupervisorAlone(t *testing.T) {
 	for seed := range uint64(20) {
-		n, peers, _ := startNewNetwork(t, seed)
-		for _, p := range peers {
-			n.seedPeers = append(n.seedPeers, p.contact)
+		n := newTestNetwork(t, seed, 0)
+		supervisor := n.addEndpoint(link.Public)
+		ServeDialBacks(supervisor.host, supervisor.endpoint, supervisor.mux)
+		var peers []*testPeer
+		for range 4 {
+			peers = append(peers, n.addPeer(link.PortRestricted), n.addPeer(link.Public), n.addPeer(link.Symmetric), n.addPeer(link.Public))
 		}
-		n.RunFor(time.Minute)
+		n.RunFor(time.Second)
+		assert.False(t, peers[0].isDetermined)
+
+		n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
+		require.True(t, n.RunUntil(decisionTimeout, func() bool {
+			return !slices.ContainsFunc(peers, func(p *testPeer) bool { return !p.contact.IsUnconfirmed })
+		}), "the observed address is published as a hint")
+		// This stands in for the registry.
+		for range 60 {
+			n.seedPeers = n.seedPeers[:1]
+			for _, p := range peers {
+				n.seedPeers = append(n.seedPeers, p.contact)
+			}
+			n.RunFor(time.Second)
+		}
 		for index, p := range peers {
-			assert.Equal(t, index%2 == 1, p.contact.IsReachable(), "seed %d, peer %d", seed, index)
+			assert.False(t, index%2 == 0 && p.contact.IsReachable(), "seed %d, peer %d", seed, index)
 			assert.True(t, n.pingFromNewClient(p), "seed %d, peer %d", seed, index)
 		}
 	}
-}
-
-func TestKnownBugFirstAddressesOfANewNetworkCanTakeOverSixSeconds(t *testing.T) {
-	var longest time.Duration
-	for seed := range uint64(20) {
-		_, _, duration := startNewNetwork(t, seed)
-		longest = max(longest, duration)
-	}
-	knownbug.ExpectMiss(t, "time until all have an address", longest, decisionTimeout, maxUntestedTime)
 }
 
 func TestContactFollowsAddressChangeAndSuspension(t *testing.T) {

@@ -30,7 +30,7 @@ func TestPeerNoticesThatItsRouterStartsFiltering(t *testing.T) {
 		n := newTestNetwork(t, 1, 30)
 		p := n.addPeer(link.Public)
 		n.RunFor(time.Minute)
-		require.True(t, p.settled && p.contact.IsReachable())
+		require.True(t, p.contact.IsReachable())
 		p.host.SetReceiver(func(from netip.AddrPort, datagram []byte) {
 			if site, _ := link.FindSite(from); isMappingPossible(p.host, p.endpoint.GetLink(n.peers[site.Host].endpoint.Self()).LastSent) {
 				p.endpoint.Receive(from, datagram)
@@ -56,7 +56,7 @@ func TestPeerPublishesTheGrantedPort(t *testing.T) {
 }
 
 func TestHomePeerWaitsForSeedPeersThatCanRelay(t *testing.T) {
-	for seed := range uint64(4 * untestedDivisor) {
+	for seed := range uint64(32) {
 		n := newTestNetwork(t, seed, 4)
 		helpers, supervisor := n.seedPeers, n.addEndpoint(link.Public)
 		n.seedPeers = []ring.Contact{{ID: supervisor.endpoint.Self(), Address: supervisor.link.Address()}}
@@ -68,9 +68,9 @@ func TestHomePeerWaitsForSeedPeersThatCanRelay(t *testing.T) {
 }
 
 func TestPublicPeerOfASmallNetworkRecoversFromAStartOnTCP(t *testing.T) {
-	n := newTestNetwork(t, 1, 3)
+	n := newTestNetwork(t, 1, 12)
 	p := n.addPeer(link.Public)
-	p.options.NeedsRelays = func() bool { return !p.determined }
+	p.options.CannotAnswerCallers = func() bool { return !p.isDetermined }
 	assert.True(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
 }
 
@@ -79,7 +79,7 @@ func TestPeerWithdrawsAnAddressAtWhichItCannotAnswer(t *testing.T) {
 	p := n.addPeer(link.FullCone)
 	n.RunFor(time.Minute)
 	require.True(t, p.contact.IsReachable())
-	p.options.NeedsRelays = func() bool { return true }
+	p.options.CannotAnswerCallers = func() bool { return true }
 	n.RunFor(2 * keepaliveInterval)
 	assert.Len(t, p.contact.Relays, ring.MaxRelays)
 }
@@ -88,7 +88,7 @@ func TestDiscoveredBootstrapPeerIsNoDialer(t *testing.T) {
 	for seed := range uint64(10) {
 		n := newTestNetwork(t, seed, 4)
 		p, bootstrap := n.addPeer(link.PortRestricted), n.seedPeers[:2]
-		p.options.IsBootstrapAddress = (&ring.Network{Bootstrap: bootstrap}).IsBootstrapAddress
+		p.options.ListBootstrapPeers = func() []ring.Contact { return bootstrap }
 		for _, peer := range bootstrap {
 			p.endpoint.Discover(peer.Address, time.Second, func(identity.ID, error) {})
 		}

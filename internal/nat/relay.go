@@ -15,6 +15,8 @@ import (
 const (
 	// maxRelayClients spreads the peers behind NAT beyond the bootstrap peers.
 	maxRelayClients = 128
+	// spareRelayCount is the number of further peers that a check asks to relay.
+	spareRelayCount = 3
 	// relayClientLifetime is above the time between two probes of one relay.
 	relayClientLifetime = 2 * ring.MaxRelays * keepaliveInterval
 )
@@ -63,5 +65,37 @@ func (m *Monitor) handleRelayRequest(request *rpc.Request, _ *message.RelayReque
 		client.source = ratelimit.GetSource(request.Address)
 	}
 	isAccepted := m.contact.IsReachable() && m.clients.admitClient(client)
-	request.Reply(&message.RelayReply{Accepted: isAccepted, Observed: request.Address, IsFull: m.contact.IsReachable() && !isAccepted, IsProvisional: m.isProvisional})
+	request.Reply(&message.RelayReply{Accepted: isAccepted, Observed: request.Address})
+}
+
+// getRelayCount returns the number of relays to keep. The keepalives to one cost no more than watching the address does.
+func (c *check) getRelayCount() int {
+	if c.endpoint.IsReachable() {
+		return 1
+	}
+	return ring.MaxRelays
+}
+
+// selectRelays takes the first reachable seed peers that accept: the current relays, the observers, and then others.
+// The order of their answers has no effect, because colluders have the best links.
+func (c *check) selectRelays() {
+	// The dialers stay unmapped for the next check while the result is open and others can relay.
+	isSpared := !c.isSettled && len(c.observations) > conclusiveCount
+	var candidates []ring.Contact
+	for index, seedPeer := range append(listSeedPeers(c.observations), c.seedPeers...) {
+		isListed := slices.ContainsFunc(candidates, func(other ring.Contact) bool { return other.ID == seedPeer.ID })
+		if seedPeer.IsReachable() && !isListed && (index < len(c.observations) || !isSpared) && len(candidates) < c.getRelayCount()+spareRelayCount {
+			candidates = append(candidates, seedPeer)
+		}
+	}
+	collectObservations(c.Monitor, candidates, &message.RelayRequest{}, getAcceptedAddress, func(relays []observation) {
+		c.finishCheck(relays[:min(len(relays), c.getRelayCount())])
+	})
+}
+
+func getAcceptedAddress(reply *message.RelayReply) netip.AddrPort {
+	if !reply.Accepted {
+		return netip.AddrPort{}
+	}
+	return reply.Observed
 }

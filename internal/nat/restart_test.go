@@ -24,7 +24,6 @@ func TestRestartedFirewalledMemberKeepsItsRelays(t *testing.T) {
 	p.Monitor = New(p.host, p.endpoint, p.mux, Options{
 		FindSeedPeers:  func(int) []ring.Contact { return n.seedPeers },
 		IsLocalAddress: func(netip.Addr) bool { return true },
-		WasRelayed:     true,
 	})
 	require.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }))
 	require.True(t, n.pingFromNewClient(p))
@@ -34,15 +33,17 @@ func TestRestartedFirewalledMemberKeepsItsRelays(t *testing.T) {
 func TestRestartedRelayedMemberIgnoresDialBacksThroughOldMappings(t *testing.T) {
 	n := newTestNetwork(t, 1, 12)
 	p := n.addEndpoint(link.PortRestricted)
+	var observed netip.AddrPort
 	for _, seedPeer := range n.seedPeers {
-		p.endpoint.Call(seedPeer, &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+		rpc.Call(p.endpoint, seedPeer, &message.Ping{}, rpc.CallOptions{}, func(pong *message.Pong, _ error) { observed = pong.Observed })
 	}
 	n.RunFor(time.Second)
+	evidence := Evidence{Address: observed}
 	for _, restarted := range n.peers {
 		n.startEndpoint(restarted)
 		options := Options{PublicAddress: restarted.link.Address()}
 		if restarted == p {
-			options = Options{FindSeedPeers: func(int) []ring.Contact { return n.seedPeers }, WasRelayed: true}
+			options = Options{FindSeedPeers: func(int) []ring.Contact { return n.seedPeers }, Evidence: evidence}
 		}
 		restarted.Monitor = New(restarted.host, restarted.endpoint, restarted.mux, options)
 	}

@@ -1,7 +1,6 @@
 package nat
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -31,7 +30,7 @@ func ServeDialBacks(e env.Env, t rpc.Transport, mux *rpc.Mux) {
 		shouldDial := isUnsolicited && rpc.IsInScope(request.Address.Addr(), m.Target.Address.Addr())
 		if shouldDial {
 			for range dialBackCopyCount {
-				t.Send(ring.Contact{ID: m.Target.ID, Address: m.Target.Address}, &message.DialBack{})
+				t.Send(ring.Contact{ID: m.Target.ID, Address: m.Target.Address}, &message.DialBack{Nonce: m.Nonce})
 			}
 		}
 		request.Reply(&message.DialReply{Dialed: shouldDial})
@@ -39,22 +38,14 @@ func ServeDialBacks(e env.Env, t rpc.Transport, mux *rpc.Mux) {
 }
 
 func forwardDialRequest(t rpc.Transport, request *rpc.Request, m *message.DialRequest) {
-	if !request.Verified || !rpc.IsInScope(request.Address.Addr(), m.Dialer.Address.Addr()) ||
+	if !request.Verified || m.Dialer.ID == t.Self() || !rpc.IsInScope(request.Address.Addr(), m.Dialer.Address.Addr()) ||
 		!request.Admit(overload.Work{Class: overload.ClassMembership, Bytes: orderSize}) {
 		request.Reply(&message.DialReply{})
 		return
 	}
-	if m.Dialer.ID == t.Self() {
-		isDialed := false
-		for range dialBackCopyCount {
-			isDialed = t.SendFromNewPort(request.From, &message.DialBack{}) || isDialed
-		}
-		request.Reply(&message.DialReply{Dialed: isDialed})
-		return
-	}
 	dialer := ring.Contact{ID: m.Dialer.ID, Address: m.Dialer.Address}
-	target := netip.AddrPortFrom(request.Address.Addr(), cmp.Or(m.Port, request.Address.Port()))
-	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: target}}
+	target := netip.AddrPortFrom(request.Address.Addr(), m.Port)
+	order := &message.DialOrder{Target: ring.Member{ID: request.From, Address: target}, Nonce: m.Nonce}
 	rpc.Call(t, dialer, order, rpc.CallOptions{Timeout: orderTimeout, Once: true, OnBehalfOf: request, IsNamedByRequester: true}, func(reply *message.DialReply, err error) {
 		request.Reply(&message.DialReply{Dialed: err == nil && reply.Dialed})
 	})

@@ -19,33 +19,37 @@ func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
 	return slices.DeleteFunc(n.ListMembers(config), func(peer *testPeer) bool { return !config.Reachable().Has(config.FindSlot(peer.Key.ID())) })
 }
 
-func TestRotationKeepsReachableMembers(t *testing.T) {
+// Sampling ignores reachability, so the group often has no reachable member, and depends on relays outside it.
+func TestGroupRotatesBesideFewPublicPeers(t *testing.T) {
 	slowtest.Skip(t)
 	for name, publicCount := range map[string]int{"one public peer": 1, "two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, publicCount, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 			n.AddHiddenPeers(40, true)
 			n.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
-			for range 2 * ring.ListsPerTerm {
+			minReachableCount := publicCount
+			for range 3 * ring.ListsPerTerm {
 				n.RunFor(n.Parameters.Timing.ListInterval)
 				config := n.WaitUntilHealthy(time.Minute)[0]
-				require.Equal(t, publicCount, config.Reachable().Count())
+				require.Len(t, config.AppendRelays(nil), publicCount)
+				minReachableCount = min(minReachableCount, config.Reachable().Count())
 				n.RequireAllSaved()
 			}
+			require.Less(t, minReachableCount, publicCount)
+			n.WriteAll()
 		})
 	}
 }
 
-// Every peer has a mapping to the public peer and the supervisor, so only a dial-back from a new port shows its firewall.
+// Every peer has a mapping to the public peer and the supervisor, so no dial-back shows its firewall.
 func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 1, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-	n.HasNewPorts = true
 	n.AddHiddenPeers(40, false)
 	n.RunFor(20 * time.Minute)
 	config := n.Supervisor.Proofs()[0].Config()
 	require.Equal(t, 16, config.Size(), "size of the group")
-	require.Equal(t, 1, config.Reachable().Count())
+	require.Len(t, config.AppendRelays(nil), 1)
 	n.RequireAllSaved()
 }
 
@@ -61,7 +65,7 @@ func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
 	route := n.ListMembers(config)[0].Router.Find(keyspace.Key{})
 	cluster.CrashPeers(listReachableMembers(n, config))
 	n.WaitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool {
-		return configs[0].Epoch > config.Epoch && configs[0].Reachable() != 0
+		return configs[0].Epoch > config.Epoch
 	})
 	return route
 }
@@ -74,8 +78,7 @@ func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
 	n.WriteAll()
 }
 
-// The group decides to replace its reachable members by peers behind NAT, as it does if the reports of skipped candidates are late.
-func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
+func TestGroupWithoutReachableMembersServes(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	n.AddHiddenPeers(40, true)
@@ -92,9 +95,10 @@ func TestGroupWithoutReachableMembersTakesReachableCandidates(t *testing.T) {
 			next.Members[slot] = ring.Member{ID: spares[slot].Key.ID()}
 		}
 	})
-	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool {
-		return configs[0].Epoch > config.Epoch && configs[0].Reachable() != 0
-	})
+	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > config.Epoch })
+	members := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])
+	n.requireAllSavedThrough(members[0].Router.Find(keyspace.Key{}))
+	n.WriteAll()
 }
 
 // requireAllSavedThrough reads all records through a client that starts with routes.
@@ -127,18 +131,13 @@ func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.
 	n.WriteAll()
 }
 
-// The route names no running peer that the client can reach, and there is no bootstrap peer.
-func TestKnownBugCachedRouteAloneFindsNoGroupThatLostAllReachableMembers(t *testing.T) {
+// There is no bootstrap peer, so the client needs the relays outside the group.
+func TestCachedRouteAloneFindsAGroupThatLostAllReachableMembers(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
 	route := n.replaceReachableMembers(false)
 	n.RunFor(10 * time.Minute)
-	n.replaceClient(route)
-	n.expectUnreadable(func() {
-		n.RestartSupervisor()
-		n.RunFor(time.Minute)
-		n.RequireAllSaved()
-	})
+	n.requireAllSavedThrough(route)
 }
 
 // There is no bootstrap peer, so only the other group can name the successor.
@@ -153,7 +152,7 @@ func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T
 	routes := n.Supervisor.Proofs()
 	n.SupervisorHost.Kill()
 	cluster.CrashPeers(listReachableMembers(n, configs[0]))
-	n.WaitUntilHealthy(5*time.Minute, func(next []*ring.Config) bool { return next[0].Epoch > configs[0].Epoch && next[0].Reachable() != 0 })
+	n.WaitUntilHealthy(5*time.Minute, func(next []*ring.Config) bool { return next[0].Epoch > configs[0].Epoch })
 	n.RunFor(10 * time.Second)
 	n.requireAllSavedThrough(routes...)
 }

@@ -3,43 +3,33 @@ package node
 import (
 	"slices"
 
+	"pollen.example/pollen/internal/nat"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/wire"
 )
 
-// relayedStateName is the state that exists from the peer's first relay until it has an address that is not provisional.
-const relayedStateName = "node/relayed"
+// evidenceStateName is the state that holds the latest nat.Evidence.
+const evidenceStateName = "node/address_evidence"
 
-// The values of that state.
-const (
-	relayedState     = "\x01"
-	provisionalState = "\x02"
-)
-
-func (n *Node) handleContactChange(contact ring.Contact) {
-	var state []byte
-	switch {
-	case n.isProvisional():
-		state = []byte(provisionalState)
-	case len(contact.Relays) > 0 || !contact.IsReachable() && n.store.State(relayedStateName) != nil:
-		state = []byte(relayedState)
+func (n *Node) buildMonitorOptions(options Options) nat.Options {
+	network := options.Network
+	var evidence nat.Evidence
+	if wire.Decode(n.store.State(evidenceStateName), &evidence) != nil {
+		evidence = nat.Evidence{}
 	}
-	if !slices.Equal(state, n.store.State(relayedStateName)) {
-		n.store.SetState(relayedStateName, state)
+	return nat.Options{
+		PublicAddress:       options.PublicAddress,
+		IsLocalAddress:      options.IsLocalAddress,
+		ListBootstrapPeers:  func() []ring.Contact { return network.Bootstrap },
+		CannotAnswerCallers: func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
+		FindSeedPeers: func(count int) []ring.Contact {
+			seedPeers := slices.Concat(n.enrollment.ListSampledPeers(), n.Router.SampleContacts(count))
+			seedPeers = slices.DeleteFunc(append(seedPeers, network.ListSupervisors()...), func(c ring.Contact) bool { return !n.tunnel.IsCommonFamily(c.Address) })
+			return seedPeers[:min(count, len(seedPeers))]
+		},
+		RequestSeedPeers: n.enrollment.Refresh,
+		Evidence:         evidence,
+		OnEvidence:       func(evidence nat.Evidence) { n.store.SetState(evidenceStateName, wire.Encode(&evidence)) },
+		OnChange:         n.enrollment.Refresh,
 	}
-	n.enrollment.Refresh()
-}
-
-func (n *Node) isProvisional() bool { return n.monitor != nil && n.monitor.IsProvisional() }
-
-func (n *Node) wasProvisional() bool {
-	return string(n.store.State(relayedStateName)) == provisionalState
-}
-
-// wasRelayed reports whether the previous process left relayedStateName, or had slots of which none has an address.
-func (n *Node) wasRelayed() bool {
-	proofs := n.Groups.Proofs()
-	return n.store.State(relayedStateName) != nil || len(proofs) > 0 && !slices.ContainsFunc(proofs, func(proof *ring.Proof) bool {
-		config := proof.Config()
-		return config.Contact(config.FindSlot(n.Transport.Self())).IsReachable()
-	})
 }

@@ -149,9 +149,9 @@ func (a *Arbiter) SampleConnectivity() {
 	}
 }
 
-// probeGroup adds random reachable members of config to sample, except those that are also in stalled.
+// probeGroup adds random frontends or monitors of config to sample, except those that are also in stalled.
 func (a *Arbiter) probeGroup(sample *connectivitySample, config, stalled *ring.Config) {
-	slots := config.Frontends()
+	slots := cmp.Or(config.Frontends(), config.Monitors())
 	for range min(sampledMemberCount, slots.Count()) {
 		slot := a.options.PickSlot(slots)
 		contact := config.Contact(slot)

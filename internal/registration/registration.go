@@ -42,7 +42,7 @@ const (
 var (
 	errPending       = errors.New("an attempt is in progress")
 	errUnanswered    = errors.New("the supervisor does not answer: check the connection, and its address and key in the network file")
-	errUndetermined  = errors.New("NAT detection has found neither a public address nor a relay")
+	errUndetermined  = errors.New("no other peer has reported the address of this one yet")
 	errResigning     = errors.New("writes to the disk fail")
 	errPuzzleTimeout = errors.New("the proof of work took longer than its lifetime")
 	errRefused       = errors.New("the supervisor refused the registration: this address may have too many peers")
@@ -56,8 +56,6 @@ type Options struct {
 	Proofs func() []*ring.Proof
 	// IsResigning, if set, reports that the peer must not be sampled at present.
 	IsResigning func() bool
-	// IsProvisional, if set, reports that the peer looks for relays although its contact has an address.
-	IsProvisional func() bool
 	// Build is advertised to the supervisor.
 	Build capabilities.Build
 	// OnUnanswered, if set, runs when the supervisor does not answer: it may have a new key or address.
@@ -142,8 +140,13 @@ func (c *Client) GetError() error {
 	return c.lastErr
 }
 
-// SeedPeers returns the reachable peers that the supervisor named last.
-func (c *Client) SeedPeers() []ring.Contact { return c.seedPeers }
+// ListSampledPeers returns the peers that a supervisor named last. In a small network, some addresses are unconfirmed.
+func (c *Client) ListSampledPeers() []ring.Contact { return c.seedPeers }
+
+// SeedPeers returns the reachable ones of ListSampledPeers.
+func (c *Client) SeedPeers() []ring.Contact {
+	return slices.DeleteFunc(slices.Clone(c.seedPeers), func(peer ring.Contact) bool { return !peer.IsReachable() })
+}
 
 // Refresh registers again soon, because the contact has changed.
 func (c *Client) Refresh() {

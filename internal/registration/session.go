@@ -83,8 +83,7 @@ func (s *session) requestPuzzle() {
 	proofs := s.options.Proofs()
 	proofs = proofs[:min(len(proofs), message.MaxKnownRefs)]
 	contact, _ := s.options.Contact()
-	isProvisional := s.options.IsProvisional != nil && s.options.IsProvisional()
-	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || isProvisional || len(proofs) == 0}
+	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || len(proofs) == 0}
 	for _, proof := range proofs {
 		request.Known = append(request.Known, proof.Config().Ref)
 	}

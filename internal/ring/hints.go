@@ -43,7 +43,7 @@ func (h Hints) Contact(config *Config, slot int) Contact {
 		}
 		break
 	}
-	contact.Relays = AppendMemberRelays(contact.Relays, h.Relays, config, slot)
+	contact.Relays = AppendMemberRelays(contact.Relays, h.Relays, contact.ToMember(), slot)
 	return contact
 }
 

@@ -14,7 +14,7 @@ const (
 	// MaxStandbyRelays limits the relays of a group that are not its monitors.
 	MaxStandbyRelays = 12
 	// reachableRelayCount is the number of relays of a member whose own address is its first path.
-	reachableRelayCount = 0
+	reachableRelayCount = 2
 	// entryRelayCount is the number of relays in the contact of an entry point that is not reachable.
 	entryRelayCount = 2
 
@@ -99,17 +99,26 @@ func (c *Config) GetOutsideRelays() (relays []Member) {
 	return slices.DeleteFunc(relays, func(relay Member) bool { return c.FindSlot(relay.ID) >= 0 })
 }
 
-// SetOutsideRelays completes the relays of c, whose members are final, from SelectStandbyRelays and then from its previous ones.
+// SetOutsideRelays completes the relays of c, whose members are final. Where candidates offer plenty, half of the previous
+// ones stay, so that the previous route still leads to the group. Without candidates, all do.
 func (c *Config) SetOutsideRelays(candidates []Contact) {
 	var value wire.Value
 	if missingCount := minMonitors - c.Reachable().Count(); missingCount > 0 && c.Reachable() != c.AllSlots() {
-		previous := Contact{}
-		for _, relay := range c.GetOutsideRelays() {
-			previous.Relays = append(previous.Relays, relay.ToContact())
+		relays, previous := c.SelectStandbyRelays(candidates), c.GetOutsideRelays()
+		if len(relays) == MaxStandbyRelays {
+			newCount := (missingCount + 1) / 2
+			relays = slices.Concat(relays[:newCount], previous, relays[newCount:])
+		} else if len(candidates) == 0 {
+			relays = previous
 		}
-		relays := c.SelectStandbyRelays(append(slices.Clip(candidates), previous))
-		if relays = relays[:min(len(relays), missingCount)]; len(relays) > 0 {
-			value = wire.Func(func(codec *wire.Codec) { wire.Slice(codec, &relays, minMonitors) })
+		var selected []Member
+		for _, relay := range relays {
+			if len(selected) < missingCount && !slices.ContainsFunc(selected, func(other Member) bool { return other.ID == relay.ID }) {
+				selected = append(selected, relay)
+			}
+		}
+		if len(selected) > 0 {
+			value = wire.Func(func(codec *wire.Codec) { wire.Slice(codec, &selected, minMonitors) })
 		}
 	}
 	c.Extensions = c.Extensions.With(relaysTag, value)
@@ -137,13 +146,13 @@ func (c *Config) SelectStandbyRelays(candidates []Contact) (relays []Member) {
 func (c *Config) Contact(slot int) Contact {
 	var buffer [MaxMonitors]Member
 	contact := c.Members[slot].ToContact()
-	contact.Relays = AppendMemberRelays(nil, c.AppendRelays(buffer[:0]), c, slot)
+	contact.Relays = AppendMemberRelays(nil, c.AppendRelays(buffer[:0]), c.Members[slot], slot)
 	return contact
 }
 
-// AppendMemberRelays appends those of available that relay to the member in slot of config: MaxRelays, or fewer if it is reachable.
-func AppendMemberRelays(relays []Contact, available []Member, config *Config, slot int) []Contact {
-	member, count := &config.Members[slot], min(len(available), MaxRelays)
+// AppendMemberRelays appends those of available that relay to member, which holds slot: MaxRelays, or fewer if it is reachable.
+func AppendMemberRelays(relays []Contact, available []Member, member Member, slot int) []Contact {
+	count := min(len(available), MaxRelays)
 	if member.IsReachable() {
 		count = min(count, reachableRelayCount)
 	}

@@ -59,7 +59,7 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 	if answer != nil {
 		config := answer.Config
 		referral.Prefix = config.Prefix
-		referral.HasRoute = config.Prefix.Overlaps(m.Target) && (answer.Frontends == 0 || config.FindSlot(r.transport.Self()) >= 0)
+		referral.HasRoute = config.Prefix.Overlaps(m.Target) && config.FindSlot(r.transport.Self()) >= 0
 		referral.IsHot = r.isShedding()
 		slots := slices.Collect(answer.Monitors.All())
 		for _, index := range r.env.Random().Perm(len(slots)) {

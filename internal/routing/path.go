@@ -73,7 +73,7 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 	r := s.router
 	group := r.table.findBest(func(group *Route) int {
 		isExcluded := s.options.IsSuspect && group.Config.Prefix.Contains(s.key) || !acceptsUnconfirmed && group.IsUnconfirmed(r.env.Now())
-		if isExcluded || s.pathCounts[group] >= group.ListEntrySlots().Count() {
+		if isExcluded || s.pathCounts[group] >= group.Frontends.Count() {
 			return -1
 		}
 		return maxPaths + 2*s.countCommonBits(group.Config.Prefix) - s.pathCounts[group]
@@ -82,7 +82,7 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 		return false
 	}
 	s.pathCounts[group]++
-	for _, slot := range r.ranker.Rank(group.Config, group.ListEntrySlots(), func(slot int) time.Duration {
+	for _, slot := range r.ranker.Rank(group.Config, group.Frontends, func(slot int) time.Duration {
 		if s.options.isBackground {
 			// The nearest member could otherwise confirm an outdated route for ever.
 			return time.Duration(r.env.Random().Int64N(int64(fanout.Penalty)))

@@ -35,7 +35,7 @@ func (r *Router) DropRevokedRoutes() {
 
 func (r *Router) refetchRoute(revoked *Route, delay time.Duration, attemptCount int) {
 	r.env.After(env.AddJitter(r.env, delay), func() {
-		key, slots := revoked.Config.Prefix.FirstKey(), slices.Collect(revoked.ListEntrySlots().All())
+		key, slots := revoked.Config.Prefix.FirstKey(), slices.Collect(revoked.Frontends.All())
 		if attemptCount > 0 && len(slots) > 0 && r.FindRoute(key) == nil {
 			r.Fetch(revoked.Contact(slots[r.env.Random().IntN(len(slots))]), key, nil, func(*Route, error) {})
 			r.refetchRoute(revoked, r.network.Timing.Heartbeat, attemptCount-1)

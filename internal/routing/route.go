@@ -11,8 +11,8 @@ import (
 type Route struct {
 	Proof  *ring.Proof
 	Config *ring.Config
-	// Frontends are the reachable members that a client contacts, and Monitors the members that forward for it. In a group
-	// with few reachable members, some monitors are no frontends, and are reached through relays.
+	// Frontends are the members that a client contacts, and Monitors those of them that forward. Neither is empty: in a group
+	// with few reachable members, they include some that are reached through relays.
 	Frontends, Monitors ring.Slots
 	// Hints are the latest known changes of the contacts in Config.
 	Hints ring.Hints
@@ -25,8 +25,8 @@ type Route struct {
 
 func newRoute(proof *ring.Proof) *Route {
 	config := proof.Config()
-	frontends := config.Frontends()
-	return &Route{Proof: proof, Config: config, Frontends: frontends, Monitors: config.Monitors() &^ (config.Reachable() &^ frontends)}
+	frontends := config.Frontends() | config.Monitors()&^config.Reachable()
+	return &Route{Proof: proof, Config: config, Frontends: frontends, Monitors: config.Monitors() & frontends}
 }
 
 // Contact returns all known paths to the member in slot.
@@ -41,9 +41,6 @@ func (r *Route) GetEntryPoint(slot int) ring.Contact {
 	}
 	return contact.ToEntryPoint()
 }
-
-// ListEntrySlots returns the members that a client may ask without a forwarder. It is never empty.
-func (r *Route) ListEntrySlots() ring.Slots { return r.Frontends | r.Monitors }
 
 // NoteQuorum records that a quorum of r has answered at now.
 func (r *Route) NoteQuorum(now time.Duration) { r.confirmedAt, r.succeededAt = now, now }

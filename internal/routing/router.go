@@ -185,7 +185,7 @@ func (r *Router) Routes() []*ring.Proof {
 	return proofs
 }
 
-// SampleContacts returns up to count distinct other peers: random reachable members of confirmed
+// SampleContacts returns up to count distinct other peers: random frontends or relays of confirmed
 // routes, then bootstrap peers with known IDs. Most members of an old saved route have left.
 func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 	add := func(contact ring.Contact) {
@@ -197,9 +197,12 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 	random, routes := r.env.Random(), slices.DeleteFunc(slices.Clone(r.table.routes), func(route *Route) bool { return route.IsUnconfirmed(r.env.Now()) })
 	for attempt := 0; len(routes) > 0 && attempt < 8*count && len(sample) < count; attempt++ {
 		group := routes[random.IntN(len(routes))]
-		if slots := slices.Collect(group.Frontends.All()); len(slots) > 0 {
-			add(group.Config.Members[slots[random.IntN(len(slots))]].ToContact())
+		slots := slices.Collect(group.Frontends.All())
+		contact := group.GetEntryPoint(slots[random.IntN(len(slots))])
+		if !contact.Address.IsValid() && len(contact.Relays) > 0 {
+			contact = contact.Relays[0]
 		}
+		add(contact)
 	}
 	for _, index := range random.Perm(len(r.bootstrap)) {
 		add(r.bootstrap[index].Contact)

@@ -41,8 +41,9 @@
 //
 // # Paths
 //
-// A call tries a recently verified address, the contact's address, the relay through which the peer
-// was last heard, and the contact's relays, in that order. The sender names a peer to a relay, never
+// A call tries a recently verified address, the contact's confirmed address, the relay through which the peer
+// was last heard, and the contact's relays, in that order. An address that is unconfirmed, or has failed while a relay
+// worked, follows the first relay, and gets challenges until it answers. The sender names a peer to a relay, never
 // an address, and the relay can neither read nor alter the inner datagram.
 //
 // After sustained relayed traffic, the receiver asks the relay for an introduction. The relay sends

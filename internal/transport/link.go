@@ -53,6 +53,9 @@ type link struct {
 	// overtakenAt is when a call that tried this relay first was answered on another path. An answer
 	// through this relay resets it.
 	overtakenAt time.Duration
+	// bypassedAt is when a reply of the peer last came through a relay.
+	bypassedAt time.Duration
+	hint       hintState
 	// relayCursor rotates the first choice among the relays of a contact.
 	relayCursor uint8
 }

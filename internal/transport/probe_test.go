@@ -26,7 +26,7 @@ func TestLocalBacklogDoesNotKeepTheRateLow(t *testing.T) {
 			require.NoError(t, err)
 			x.flow, x.isAdmitted = overload.Flow{Class: overload.ClassMembership, Source: 100 + index, IsLocal: true}, true
 			peer := source.links.open(member.ID)
-			source.sendTransfer(peer, source.listPaths(peer, member)[0], x, allFragments)
+			source.sendTransfer(peer, source.listDirectPaths(peer, member)[0], x, allFragments)
 		})
 	}
 	n.limitUplink(source, 6000, 200*time.Millisecond)

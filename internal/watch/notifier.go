@@ -25,7 +25,7 @@ func listNotifiers(route *routing.Route, key keyspace.Key, count int) (slots rin
 		// The keys of one range share their first bits.
 		return binary.BigEndian.Uint64(route.Config.Members[slot].ID[:]) ^ binary.BigEndian.Uint64(key[len(key)/2:])
 	}
-	ranked := slices.SortedFunc(cmp.Or(route.Frontends, route.Monitors).All(), func(a, b int) int { return cmp.Compare(computeDistance(a), computeDistance(b)) })
+	ranked := slices.SortedFunc(route.Frontends.All(), func(a, b int) int { return cmp.Compare(computeDistance(a), computeDistance(b)) })
 	for _, slot := range ranked[:min(count, len(ranked))] {
 		slots = slots.With(slot)
 	}

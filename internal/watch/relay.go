@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -44,7 +45,12 @@ func startRelays(set *Set, route *routing.Route) *relaySet {
 	excluded := []identity.ID{set.transport.Self()}
 	for index := range s.relays {
 		r := &s.relays[index]
-		r.contact = chooseMember(set.env, route, route.Frontends, excluded)
+		r.contact = chooseMember(set.env, route, cmp.Or(route.Frontends&route.Config.Reachable(), route.Frontends), excluded)
+		if outside := route.Config.GetOutsideRelays(); !r.contact.IsReachable() && len(outside) > 0 {
+			r.contact = outside[index%len(outside)].ToContact()
+		}
+		// Only a direct ping opens a NAT mapping.
+		r.contact.Relays = nil
 		excluded = append(excluded, r.contact.ID)
 		s.ping(r)
 	}
@@ -80,7 +86,7 @@ func (s *relaySet) ping(r *relay) {
 func (s *relaySet) handleFailure(r *relay) {
 	for _, candidate := range s.set.router.SampleContacts(2 * len(s.relays)) {
 		if !slices.ContainsFunc(s.relays[:], func(other relay) bool { return other.contact.ID == candidate.ID }) {
-			r.contact, r.observed = candidate, netip.AddrPort{}
+			r.contact, r.observed = candidate.ToMember().ToContact(), netip.AddrPort{}
 			break
 		}
 	}
