@@ -12,18 +12,11 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
-	"pollen.example/pollen/internal/transport"
 	"pollen.example/pollen/internal/watch"
 )
 
-const (
-	// minWriteLatency covers a member's fsync.
-	minWriteLatency = 30 * time.Millisecond
-	// A member's latency includes a multiple of the recent duration of whole writes, which grows with
-	// the size of the query. The hedge of a full query costs as much as the query, and so would prolong
-	// the overload that delays it.
-	minLatencyFactor, maxLatencyFactor = 0.25, 2.0
-)
+// minWriteLatency covers a member's fsync.
+const minWriteLatency = 30 * time.Millisecond
 
 // The results of a round that its owner handles. They never reach the application.
 var (
@@ -120,10 +113,7 @@ func (r *round) AcceptRoute(target *routing.Route) {
 			return
 		}
 	}
-	// That is the time that a member needs for the query, besides the round trip.
-	factor := minLatencyFactor + (maxLatencyFactor-minLatencyFactor)*float64(size)/message.MaxBatchSize
-	uploadTime := time.Duration(size*collection.ForwarderFanout) * time.Second / transport.DefaultUploadLimit
-	r.call.UseBroadcast(minWriteLatency + uploadTime + time.Duration(factor*float64(r.client.writeLatency)))
+	r.call.UseBroadcast(size)
 }
 
 func (r *round) BuildQuery(header message.QueryHeader, _ bool) message.Query {

@@ -66,7 +66,8 @@ type QueryHeader struct {
 	// ShedLevel, up to MaxShedLevel, orders the reads under overload: members drop the highest
 	// levels first. A forwarded query omits it.
 	ShedLevel uint8
-	// Client is set by a forwarder to the sender of the original query, and is otherwise zero.
+	// Client is set by a forwarder to the sender of the original query, and is otherwise zero. The leader of a
+	// write sets Forward too, to make the receiver its helper.
 	Client identity.ID
 	// Nonce is random for each operation. A direct query omits it, because the transport binds
 	// the reply to the request.
@@ -83,7 +84,6 @@ func (h *QueryHeader) IsForwarded() bool { return h.Client != identity.ID{} }
 func (h *QueryHeader) code(c *wire.Codec, flags ...*bool) {
 	forwards, forwarded := h.Forward != 0, h.IsForwarded()
 	c.Flags(append([]*bool{&forwards, &forwarded}, flags...)...)
-	c.Require(!forwards || !forwarded, "query is forwarded twice")
 	h.Ref.Code(c)
 	if forwards {
 		wire.Uint(c, &h.Forward)
@@ -91,6 +91,7 @@ func (h *QueryHeader) code(c *wire.Codec, flags ...*bool) {
 	}
 	if forwarded {
 		h.Client.Code(c)
+		c.Require(h.VoteCount == 0, "forwarded query has a VoteCount")
 	} else {
 		wire.Uint(c, &h.ShedLevel)
 		c.Require(h.ShedLevel <= MaxShedLevel, "shed level exceeds MaxShedLevel")
@@ -136,6 +137,7 @@ func (m *Read) Digest() ring.Hash {
 func (m *Read) Code(c *wire.Codec) {
 	hasDeadline := m.Deadline != 0
 	m.code(c, &m.NeedsValue, &hasDeadline, &m.IsFallback, &m.IncludesPromises)
+	c.Require(m.Forward == 0 || !m.IsForwarded(), "read is forwarded twice")
 	m.Key.Code(c)
 	if m.NeedsValue {
 		m.Known.Code(c)

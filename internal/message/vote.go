@@ -64,6 +64,8 @@ type Vote struct {
 	// or WriteTerms.NeedsTime, it is the member's time.
 	Deadline       uint64
 	IsPastDeadline bool
+	// IsWatched is set in the acknowledgement of a record whose key has subscribers at the member.
+	IsWatched bool
 	// WorkBits is set with VoteNeedsWork.
 	WorkBits uint8
 	// Continuing is set with a joint status. It holds the slots whose members are in the successor.
@@ -89,7 +91,7 @@ func (v *Vote) Code(c *wire.Codec) {
 	if v.Status == VoteVersion || v.IsAcknowledgement() {
 		v.Version.Code(c)
 		hasDeadline := v.Deadline != 0
-		c.Flags(&v.Expired, &hasDeadline, &v.IsPastDeadline)
+		c.Flags(&v.Expired, &hasDeadline, &v.IsPastDeadline, &v.IsWatched)
 		if hasDeadline {
 			wire.Uint(c, &v.Deadline)
 		}

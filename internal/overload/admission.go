@@ -48,6 +48,8 @@ type Work struct {
 	// AnnouncedBytes is the upload of a request that this one prepares. The fair queue delays small work less, so
 	// prepares would otherwise be admitted faster than what follows them.
 	AnnouncedBytes int
+	// MaxUplinkDelay, if positive, is a further limit of the wait for the uplink.
+	MaxUplinkDelay time.Duration
 	// IgnoresUplink marks work that is never refused for lack of upload, because a refusal would cost as much.
 	IgnoresUplink bool
 	// Level, up to MaxLevel, orders the work of one class: the highest level is refused first. An

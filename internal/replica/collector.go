@@ -142,7 +142,7 @@ func (c *collector) askNext() {
 		c.unreliable = c.unreliable.With(slot)
 	}
 	c.candidates, c.outstanding, c.requests[slot] = c.candidates[1:], c.outstanding.With(slot), c.hedger.Add(ranker.EstimateTimeout(id))
-	c.forwarder.askMember(c, slot)
+	c.forwarder.queueRead(c, slot)
 }
 
 // addAnswer handles the vote of slot, which is nil after a timeout.

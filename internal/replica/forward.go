@@ -1,26 +1,29 @@
 package replica
 
 import (
+	"cmp"
 	"net/netip"
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/wire"
 )
 
 const (
 	// maxForwardingBytes limits the forwarded queries that await an answer, and maxSourceBytes the
-	// share of one source. For each member, a read counts as readBytes, and a write as at least minWriteBytes.
+	// share of one source. For each member, a read counts as readBytes.
 	maxForwardingBytes = 1 << 20
 	maxSourceBytes     = maxForwardingBytes / 4
 	readBytes          = 256
-	minWriteBytes      = 1 << 10
+	// A message takes one datagram for about fragmentSize bytes, and each datagram has datagramOverhead bytes of headers.
+	fragmentSize, datagramOverhead = 1100, 70
 
 	readForwardTimeout  = 3 * time.Second
 	writeForwardTimeout = 5 * time.Second
@@ -50,6 +53,8 @@ type forwarder struct {
 	networkID [32]byte
 	ranker    *fanout.Ranker
 	load      forwardingLoad
+	// commitTime is the latest estimate of a writeCollector that has heard most of its members, or zero.
+	commitTime time.Duration
 
 	// waiting holds the reads of the next round, which cancelRound has scheduled. The previous round
 	// began at roundAt.
@@ -71,10 +76,7 @@ func (v *Replica) forward(request *rpc.Request, query message.Query, key keyspac
 	if header.Forward == 0 {
 		return
 	}
-	config := v.authority.FindConfig(header.Ref)
-	if membership, found := v.authority.SelectMembership(key, header.Ref); found {
-		config = membership.Config
-	}
+	config := v.findForwardingConfig(key, header.Ref)
 	if config == nil {
 		request.Reply(&message.VoteBatch{IsFinal: true})
 		return
@@ -87,41 +89,61 @@ func (v *Replica) forward(request *rpc.Request, query message.Query, key keyspac
 	if slot := config.FindSlot(v.transport.Self()); slot >= 0 {
 		c.slots = c.slots.Without(slot)
 	}
-	write, isWrite := query.(*message.Write)
-	if isWrite {
-		c.size = max(minWriteBytes, message.CountValueBytes(write.Records))
-	}
 	if !v.forwarder.load.hasCapacity(c.source, c.slots.Count()*c.size) {
 		request.Reply(&message.Busy{})
 		return
 	}
 	v.forwarder.load.add(c.source, c.slots.Count()*c.size)
-	if isWrite {
-		c.start(slices.Collect(c.slots.All()))
-	} else {
-		v.forwarder.addRead(c)
-	}
+	v.forwarder.addRead(c)
 }
 
-// askMember passes the query of c to slot, and the answer, or nil after a timeout, to c.addAnswer.
-func (f *forwarder) askMember(c *collector, slot int) {
-	write, isWrite := c.query.(*message.Write)
-	if !isWrite {
-		f.queueRead(c, slot)
+// forwardWrite is forward for a write.
+func (v *Replica) forwardWrite(request *rpc.Request, write *message.Write) {
+	if write.Forward == 0 {
 		return
 	}
-	f.transport.Call(c.config.Contact(slot), write, rpc.CallOptions{Timeout: writeForwardTimeout, OnBehalfOf: c.request}, func(reply message.Message, _ error) {
-		voteReply, attached := message.UnpackVoteReply(reply)
-		if attached != nil && f.isBetterAttachment(write, attached, c.attachment) {
-			c.attachment = attached
-		}
-		c.addAnswer(slot, voteReply)
-	})
+	config := v.findForwardingConfig(write.Records[0].Key(), write.Ref)
+	if config == nil {
+		request.Reply(&message.VoteBatch{IsFinal: true})
+		return
+	}
+	header := message.QueryHeader{Ref: write.Ref, Client: cmp.Or(write.Client, request.From), Nonce: write.Nonce}
+	c := &writeCollector{
+		forwarder: v.forwarder, request: request, source: ratelimit.GetSource(request.Address), config: config,
+		write: write.CopyWithHeader(header).(*message.Write), size: estimateCopySize(write), slots: write.Forward & config.AllSlots(),
+	}
+	if slot := config.FindSlot(v.transport.Self()); slot >= 0 {
+		c.slots = c.slots.Without(slot)
+	}
+	c.voteCount = min(int(write.VoteCount), config.Quorum(), c.slots.Count())
+	copyCount := c.slots.Count()
+	if c.voteCount > 0 {
+		copyCount = min(copyCount, max(maxHelpers, v.forwarder.countCopies(c.size, maxDirectTime)))
+	}
+	if !v.forwarder.load.hasCapacity(c.source, copyCount*c.size) {
+		request.Reply(&message.Busy{})
+		return
+	}
+	c.start()
 }
 
-// isBetterAttachment reports whether the client of write needs attached, which is not verified, more than kept.
-func (f *forwarder) isBetterAttachment(write *message.Write, attached, kept *record.Record) bool {
-	return (kept == nil || attached.Version().Compare(kept.Version()) > 0) &&
-		(write.FindContested(attached) >= 0 || write.IsNewerBase(attached)) &&
-		record.VerifyAll([]*record.Record{attached}, f.networkID) == nil
+// estimateCopySize returns the bytes of the datagrams of one forwarded copy of write.
+func estimateCopySize(write *message.Write) int {
+	size := len(wire.Encode(write)) + len(write.Client)
+	return size + (1+size/fragmentSize)*datagramOverhead
+}
+
+// findForwardingConfig returns the configuration in which the local peer votes on key, or else that of ref, or nil.
+func (v *Replica) findForwardingConfig(key keyspace.Key, ref ring.Ref) *ring.Config {
+	if membership, found := v.authority.SelectMembership(key, ref); found {
+		return membership.Config
+	}
+	return v.authority.FindConfig(ref)
+}
+
+func (f *forwarder) computeSilencePenalty(id identity.ID) time.Duration {
+	if env.IsRecent(f.transport.GetLink(id).LastReceived, f.env.Now(), maxSilence) {
+		return 0
+	}
+	return 2 * fanout.Penalty
 }

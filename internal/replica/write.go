@@ -16,6 +16,9 @@ import (
 const (
 	// acknowledgementSize is the approximate size of a datagram with one vote.
 	acknowledgementSize = 100
+	// A leader refuses a write that would wait longer for its uplink, because its client would time out and repeat the work
+	// elsewhere. The limit is lowest for new writes and highest for helpers, so that begun writes finish.
+	maxNewWriteDelay, maxBegunWriteDelay = 50 * time.Millisecond, 200 * time.Millisecond
 	// After an invalid signature, a member ignores the writes of its sender for forgeryPenalty. It remembers maxForgers.
 	forgeryPenalty = time.Minute
 	maxForgers     = 256
@@ -42,13 +45,15 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	switch {
 	case request.IsOneWay:
 		// Nothing is acknowledged, so the records can share a later commit.
+		return
 	case vote.IsAcknowledgement():
 		attachment := v.addStanding(&vote, write)
+		vote.IsWatched = len(v.subscriptions.list(write.Records[0].Key())) > 0
 		v.store.Sync(func() { v.sendVote(request, write, vote, attachment) })
 	default:
 		v.sendVote(request, write, vote, nil)
 	}
-	v.forward(request, write, write.Records[0].Key())
+	v.forwardWrite(request, write)
 }
 
 // describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.
@@ -57,9 +62,15 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 func describeWrite(write *message.Write, config *ring.Config) overload.Work {
 	work := overload.Work{Class: overload.ClassWrite, Level: write.ShedLevel, IgnoresUplink: write.Forward == 0}
 	if write.Forward != 0 {
-		work.Bytes = write.Forward.Count() * len(wire.Encode(write))
+		work.Bytes = write.Forward.Count() * estimateCopySize(write)
 		if write.Records[0].Role != record.RoleRecord {
 			work.AnnouncedBytes = write.Forward.Count() * record.MaxValueSize
+		}
+		switch {
+		case write.ShedLevel == overload.MaxLevel:
+			work.MaxUplinkDelay = maxNewWriteDelay
+		case !write.IsForwarded():
+			work.MaxUplinkDelay = maxBegunWriteDelay
 		}
 		if config != nil && config.Reachable().Count() >= config.Quorum() {
 			work.Class = overload.ClassDirectWrite

@@ -34,7 +34,8 @@ func (s *servedRequest) Admit(work overload.Work) bool {
 	}
 	now := t.env.Now()
 	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now
-	if !canFinish || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
+	isShort := work.MaxUplinkDelay == 0 || delay <= work.MaxUplinkDelay
+	if !canFinish || !isShort || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
 		t.stats.Drops[dropOverload]++
 		return false
 	}
@@ -55,6 +56,10 @@ func (s *servedRequest) assignFlow(x *transfer) {
 		x.flow.Class = s.class
 	}
 	x.flow = getRemoteFlow(x.flow.Class, s.source)
+	if x.kind == kindReply && (s.class == overload.ClassWrite || s.class == overload.ClassDirectWrite) {
+		// Votes do not wait behind the copies of their write.
+		x.flow.Source = ^s.source
+	}
 	_, isPing := s.request.Message.(*message.Ping)
 	x.bypassesQueue = isPing && s.request.Verified && s.endpoint.shouldBypassQueue(x)
 }

@@ -33,13 +33,19 @@ func (s *socketState) encodePayload(m message.Message) []byte {
 	return append(binary.AppendUvarint([]byte{resetCountMark}, uint64(s.resetCounter.GetResetCount())), payload...)
 }
 
+// splitPayload returns the encoded message in payload, and the sender's number of resets.
+func splitPayload(payload []byte) (encoded []byte, resetCount uint16) {
+	if len(payload) == 0 || payload[0] != resetCountMark {
+		return payload, 0
+	}
+	count, size := binary.Uvarint(payload[1:])
+	return payload[1+max(0, size):], uint16(count)
+}
+
 // decodePayload returns the message in payload, and the sender's number of resets.
 func decodePayload(payload []byte) (m message.Message, resetCount uint16, err error) {
-	if len(payload) > 0 && payload[0] == resetCountMark {
-		count, size := binary.Uvarint(payload[1:])
-		resetCount, payload = uint16(count), payload[1+max(0, size):]
-	}
-	m, err = message.Decode(payload)
+	encoded, resetCount := splitPayload(payload)
+	m, err = message.Decode(encoded)
 	return m, resetCount, err
 }
 

@@ -19,8 +19,7 @@ const (
 	windowStep      = 8
 	// For failureMemory after a failed round, a new read of that range starts with such probes too.
 	failureMemory = 5 * time.Second
-	// ForwarderFanout is the number of members for each forwarder. A writer uploads 8 copies to a
-	// full group, and two forwarders can fail without a hedge.
+	// ForwarderFanout is the number of members that a call names to one forwarder.
 	ForwarderFanout = 8
 	// During a pause, a write probes the members that answer silentPenaltyFactor times as often as the others.
 	silentPenaltyFactor = 4
@@ -35,21 +34,18 @@ func (c *Call) dispatch(useful ring.Slots) {
 		c.setState(callDispatching)
 	}
 	t.usefulCount = max(t.usefulCount, useful.Count())
-	var pending, admitted ring.Slots
+	if c.needsLeader(useful) {
+		c.lead(useful)
+		return
+	}
+	var pending ring.Slots
 	for _, x := range c.exchanges {
-		if pending |= x.listPending(t); c.policy.isBroadcast && x.hasVoted {
-			// Refusals arrive long before the votes of the shares that forwarders have taken.
-			admitted |= x.listPending(t)
-		}
+		pending |= x.listPending(t)
 	}
 	isShort := useful.Count() < quorumSize && (useful|pending).Count() <= quorumSize
 	unanswered := t.listUnanswered()
-	responsive := t.named&^unanswered | admitted
+	responsive := t.named &^ unanswered
 	if silentCount := (t.named & unanswered &^ pending).Count(); silentCount >= windowStep && silentCount > 2*responsive.Count() {
-		if c.policy.isBroadcast && silentCount <= 2*(responsive|pending).Count() {
-			// The other forwarders may yet take their shares.
-			return
-		}
 		// The cause is not the choice of members, and more queries would prolong an overload.
 		t.window, t.isProbing = min(t.window, roundProbeCount), true
 		c.noteFailure()
@@ -100,8 +96,6 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 	if chosen.Count() <= roundProbeCount && c.round > 0 {
 		// Probes test forwarders as well as members.
 		fanoutSize = 1
-	} else if c.policy.isBroadcast && 2*chosen.Count() > ForwarderFanout {
-		indirect = chosen
 	}
 	forwarders := c.rankForwarders(t.Config().Monitors(), func(slot int) (penalty time.Duration) {
 		if !c.collector.ranker.HasForwarded(t.Config().Members[slot].ID) {
@@ -109,9 +103,6 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 		}
 		if !useful.Has(slot) {
 			penalty += fanout.Penalty / 2
-		}
-		if c.policy.isBroadcast {
-			penalty += time.Duration(c.countUndeliveredShares(t.Config().Members[slot].ID)) * 2 * fanout.Penalty
 		}
 		return penalty
 	})
@@ -137,17 +128,6 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 	}
 }
 
-// countUndeliveredShares returns the number of queries that forwarder has refused or has yet to pass on.
-// A further share of a write would wait behind those.
-func (c *Call) countUndeliveredShares(forwarder identity.ID) (shareCount int) {
-	for _, x := range c.exchanges {
-		if x.receiver.ID == forwarder && x.forward.Count() > 2*x.provenCount+1 {
-			shareCount++
-		}
-	}
-	return shareCount
-}
-
 // rankForwarders returns monitors of the target, the best first. Those that are no frontends come last.
 func (c *Call) rankForwarders(monitors ring.Slots, computePenalty func(slot int) time.Duration) []int {
 	return c.collector.ranker.RankForwarders(c.target.Config(), monitors, func(slot int) time.Duration {
@@ -162,7 +142,7 @@ func (c *Call) rankForwarders(monitors ring.Slots, computePenalty func(slot int)
 func (c *Call) askSlot(slot int, a assignment) {
 	a.level = c.getLevel()
 	c.target.askCounts[slot]++
-	c.send(c.target.Config().Contact(slot), a)
+	c.send(c.target.Route.Contact(slot), a)
 }
 
 // getLevel returns the overload.Work.Level of the call. That of a read is random, and all overloaded members
@@ -177,7 +157,7 @@ func (c *Call) getLevel() uint8 {
 	return c.nonce[0] % (overload.MaxLevel + 1)
 }
 
-// isNewWrite reports whether the call is a write that no member has acknowledged.
+// isNewWrite reports whether the call is a write that at most a few probes have acknowledged.
 func (c *Call) isNewWrite() bool {
-	return c.policy.isBroadcast && !slices.ContainsFunc(c.tallies, func(t *Tally) bool { return c.operation.ListUseful(t) != 0 })
+	return c.policy.isBroadcast && !slices.ContainsFunc(c.tallies, func(t *Tally) bool { return t.IncludesHonestMember(c.operation.ListUseful(t)) })
 }

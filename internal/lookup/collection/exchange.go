@@ -52,6 +52,7 @@ type exchange struct {
 	receiver ring.Contact
 	// requested is nil if the query was sent before the route was known.
 	requested    *Tally
+	round        int
 	request      *fanout.Request
 	cancel       env.Cancel
 	onFirstReply func(isRedirected bool)
@@ -64,24 +65,35 @@ type exchange struct {
 	// unverified holds those votes whose configuration is not known yet.
 	unverified []forwardedVote
 	// provenCount counts the authentic ones, of which the latest arrived at provenAt.
-	provenCount                           int
-	sentAt, provenAt                      time.Duration
+	provenCount      int
+	sentAt, provenAt time.Duration
+	// queueDelay is about how long the query has waited for the local uplink.
+	queueDelay                            time.Duration
 	isFinal, isRefused, isRated, isClosed bool
 }
 
 // send starts an exchange.
 func (c *Call) send(receiver ring.Contact, a assignment) *exchange {
-	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, sentAt: c.collector.env.Now()}
+	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, round: c.round, sentAt: c.collector.env.Now()}
+	x.queueDelay = c.collector.transport.GetQueueDelay()
 	timeout := x.estimateTimeout()
 	x.request, c.exchanges = c.hedger.Add(timeout), append(c.exchanges, x)
 	header := message.QueryHeader{Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: a.level}
 	if c.target != nil {
 		header.Ref = c.target.Config().Ref
 	}
-	options := rpc.CallOptions{Timeout: max(exchangeTimeout, 4*timeout), Once: true}
+	options := rpc.CallOptions{Timeout: max(exchangeTimeout, 4*timeout), Once: true, AwaitsCommit: c.policy.isBroadcast}
 	if a.forward != 0 {
 		header.Nonce, options.Stream, options.ReplySize = c.nonce, true, forwardReplySize+a.forward.Count()*voteReplySize
 		c.collector.ranker.AddBacklog(receiver.ID, a.forward.Count())
+	}
+	if c.policy.isBroadcast {
+		// A slow commit is no reason to test the MTU.
+		options.PostponesRetry = func() bool { return x.request.IsPending() || c.IsDone() }
+	}
+	if x.isLeading() {
+		// A leader sends three batches.
+		options.ReplySize *= 2
 	}
 	if a.needsValue && !c.policy.isBroadcast {
 		options.ReplySize += recordReplySize
@@ -158,7 +170,12 @@ func (x *exchange) addOwnVote(vote message.Vote, attachment *record.Record) {
 	if x.call.IsDone() {
 		return
 	}
-	x.awaitForwardedVotes()
+	if x.call.policy.isBroadcast {
+		x.noteDirectWriteVote()
+	}
+	if !x.isLeading() {
+		x.awaitForwardedVotes()
+	}
 	if !x.countVote(x.receiver.ID, vote) {
 		x.call.locator.addUnresolved(x.receiver, vote)
 	}
@@ -221,7 +238,7 @@ func (x *exchange) verifyVotes() {
 				continue
 			}
 			if voter := holder.Config().Members[forwarded.slot].ID; voter != x.receiver.ID && c.isAuthentic(voter, forwarded) {
-				if x.noteProvenVote(); !x.countVote(voter, vote) {
+				if x.noteProvenVote(vote); !x.countVote(voter, vote) {
 					c.locator.addUnresolved(holder.Config().Contact(forwarded.slot), vote)
 				}
 				return true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -21,6 +22,9 @@ const (
 // estimateTimeout returns the time after which the exchange is overdue without any vote.
 func (x *exchange) estimateTimeout() time.Duration {
 	c := x.call
+	if x.isLeading() {
+		return x.estimateProgressTimeout()
+	}
 	timeout := max(c.collector.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(c.fastestReply, maxCollectionTime))) + c.policy.latency
 	if x.voteCount == 0 {
 		return timeout << max(x.probeAttempt-1, 0)
@@ -67,9 +71,11 @@ func (x *exchange) estimateMemberRTT() time.Duration {
 
 // noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the
 // members the time to collect the others.
-func (x *exchange) noteProvenVote() {
+func (x *exchange) noteProvenVote(vote message.Vote) {
 	x.provenCount, x.provenAt = x.provenCount+1, x.call.collector.env.Now()
-	if x.provenCount == 1 && x.voteCount > 0 {
+	if x.provenCount == 1 && x.isLeading() {
+		x.awaitQuorum(vote)
+	} else if x.provenCount == 1 && x.voteCount > 0 {
 		x.restartTimeout(x.estimateCollectionTimeout())
 	}
 }
@@ -78,7 +84,7 @@ func (x *exchange) noteProvenVote() {
 // quorum in t. The estimate rises faster than it falls.
 func (c *Call) measureCollection(t *Tally) {
 	for _, x := range c.exchanges {
-		if x.voteCount > 0 && 2*x.provenCount > t.Config().Quorum() {
+		if x.voteCount > 0 && !x.isLeading() && 2*x.provenCount > t.Config().Quorum() {
 			sample := min(x.provenAt-x.sentAt-c.collector.ranker.GetRTT(x.receiver.ID), maxCollectionTime)
 			c.collector.collectionTime += max((sample-c.collector.collectionTime)/2, (sample-c.collector.collectionTime)/8)
 			return

@@ -1,0 +1,4 @@
+package transport
+
+// GetUploadRate implements rpc.Transport.
+func (t *Endpoint) GetUploadRate() int { return t.uplink.pacer.GetRate() }
