@@ -3,9 +3,11 @@ package pollen
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 )
 
 const (
@@ -16,6 +18,33 @@ const (
 	// batchLeafCount is the number of values of a key's first byte.
 	batchLeafCount = 256
 )
+
+var errBatchIdle = fmt.Errorf("%w: no lookup of the batch was answered within %s", ErrUnavailable, lookup.DefaultTimeout)
+
+// limitIdleTime is limitContext for a batch. Without a deadline, ctx ends when noteResult has had no answer for the default
+// timeout. noteResult takes the error of each lookup, and returns the one for its caller.
+func limitIdleTime(ctx context.Context) (limited context.Context, noteResult func(error) error, cancel context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		limited, _, cancel = limitContext(ctx)
+		return limited, func(err error) error { return err }, cancel
+	}
+	const timeout = lookup.DefaultTimeout + deadlineDelay
+	limited, cancelWithCause := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(timeout, func() { cancelWithCause(errBatchIdle) })
+	noteResult = func(err error) error {
+		switch {
+		case errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), errBatchIdle):
+			return errBatchIdle
+		case !errors.Is(err, context.Canceled) && !errors.Is(err, ErrUnavailable):
+			timer.Reset(timeout)
+		}
+		return err
+	}
+	return limited, noteResult, func() {
+		timer.Stop()
+		cancelWithCause(nil)
+	}
+}
 
 // runBatch calls lookUp concurrently for each index of keys, and again for a call that it has cancelled.
 func runBatch(ctx context.Context, keys []keyspace.Key, lookUp func(ctx context.Context, index int) error) {

@@ -93,3 +93,19 @@ func TestCancelledBatchEndsAtOnce(t *testing.T) {
 	})
 	require.Subset(t, []int{1}, callCounts)
 }
+
+func TestBatchWithoutADeadlineEndsOnlyAfterItsLastAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, noteResult, cancel := limitIdleTime(t.Context())
+		defer cancel()
+		for _, answer := range []error{nil, ErrNotFound, ErrDeleted} {
+			time.Sleep(9 * time.Second)
+			require.NoError(t, ctx.Err())
+			require.Equal(t, answer, noteResult(answer))
+		}
+		time.Sleep(9 * time.Second)
+		require.Equal(t, ErrUnavailable, noteResult(ErrUnavailable))
+		time.Sleep(3 * time.Second)
+		require.ErrorIs(t, noteResult(ctx.Err()), ErrUnavailable)
+	})
+}

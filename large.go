@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -21,14 +22,17 @@ const (
 	rootMagic       = "pollen large v1\x00"
 	sizeFieldLength = 4
 	maxRootBodySize = MaxValueSize - len(rootMagic) - sizeFieldLength
-	// chunkWriteWindow keeps the upload queue short, so that the client's other writes hardly wait.
-	chunkWriteWindow = 2
-	chunkReadWindow  = 8
+	// A put keeps between minChunkWindow and maxChunkWindow blobs in progress. The window shrinks if a blob takes
+	// over slowChunkTime, so that none times out behind the others.
+	minChunkWindow, maxChunkWindow = 2, 32
+	slowChunkTime                  = 2500 * time.Millisecond
+	chunkReadWindow                = 8
 )
 
 // PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the address for
-// [Client.GetLargeValue]. It sends nothing if source is longer, and is safe to repeat. Without a deadline
-// in ctx, each blob has the default timeout. onProgress may be nil, and runs on the caller's goroutine.
+// [Client.GetLargeValue]. It sends nothing if source is longer, and is safe to repeat: with the same
+// expiry, it then uploads only the blobs that the members lack. Without a deadline in ctx, each blob has the default
+// timeout. onProgress may be nil, and runs on the caller's goroutine.
 func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int), options ...WriteOption) (BlobAddress, error) {
 	value, err := io.ReadAll(io.LimitReader(source, MaxLargeValueSize+1))
 	if len(value) > MaxLargeValueSize {
@@ -65,7 +69,15 @@ func (c *Client) resolveExpiry(ctx context.Context, options []WriteOption) (Writ
 		chosen.expiresAt, err = c.GetExpiry(ctx, chosen.lifetime)
 		chosen.lifetime, chosen.failsIfExpired = 0, true
 	}
+	chosen.mayExist = true
 	return func(o *writeOptions) { *o = chosen }, err
+}
+
+// chunkResult is the outcome of one put of putChunks.
+type chunkResult struct {
+	index    int
+	duration time.Duration
+	err      error
 }
 
 // putChunks saves level as blobs, and returns their concatenated hashes.
@@ -73,17 +85,30 @@ func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedEx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunks := slices.Collect(slices.Chunk(level, MaxValueSize))
-	var writes []*PendingWrite
-	for index := range chunks {
-		for len(writes) < min(index+chunkWriteWindow, len(chunks)) {
-			writes = append(writes, c.StartPutBlob(ctx, key, chunks[len(writes)], sharedExpiry))
+	results := make(chan chunkResult, len(chunks))
+	window, startedCount, storedSize := minChunkWindow, 0, 0
+	for savedCount := range chunks {
+		for ; startedCount < min(savedCount+window, len(chunks)); startedCount++ {
+			index, startedAt := startedCount, time.Now()
+			write := c.StartPutBlob(ctx, key, chunks[index], sharedExpiry)
+			go func() {
+				_, err := write.Saved()
+				results <- chunkResult{index, time.Since(startedAt), err}
+			}()
+			hash := sha256.Sum256(chunks[index])
+			hashes = append(hashes, hash[:]...)
 		}
-		saved, err := writes[index].Saved()
-		if err != nil {
-			return nil, err
+		result := <-results
+		if result.err != nil {
+			return nil, result.err
 		}
-		hashes = append(hashes, saved.ValueHash[:]...)
-		onStored(index*MaxValueSize + len(chunks[index]))
+		if result.duration < slowChunkTime {
+			window = min(window+2, maxChunkWindow)
+		} else {
+			window = max(window-2, minChunkWindow)
+		}
+		storedSize += len(chunks[result.index])
+		onStored(storedSize)
 	}
 	return hashes, nil
 }

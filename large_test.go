@@ -93,3 +93,21 @@ func TestLargeValueThatOutlastsItsLifetimeFails(t *testing.T) {
 	require.ErrorIs(t, err, pollen.ErrUnavailable)
 	require.ErrorContains(t, err, "lifetime")
 }
+
+func TestRetryOfALargeValueUploadsOnlyTheMissingBlobs(t *testing.T) {
+	key, value := pollen.GenerateKey(), make([]byte, 16*pollen.MaxValueSize)
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(value)
+	measureUpload := func(size int) float64 {
+		client := sharedNetwork().NewClient()
+		address, err := client.PutLargeValue(t.Context(), key, bytes.NewReader(value[:size]), nil)
+		require.NoError(t, err)
+		status, err := client.Status()
+		require.NoError(t, err)
+		var received bytes.Buffer
+		require.NoError(t, client.GetLargeValue(t.Context(), address, &received))
+		require.Equal(t, value[:size], received.Bytes())
+		return float64(status.Upload.ByteCount)
+	}
+	firstSize := measureUpload(len(value) * 7 / 8)
+	require.Less(t, measureUpload(len(value)), firstSize/3)
+}

@@ -22,6 +22,8 @@ type writeOptions struct {
 	preconditions []func(current *Record) error
 
 	failsIfExpired, failsIfNewer, isIdempotent bool
+	// mayExist is set for the blobs of a large value.
+	mayExist bool
 }
 
 // WithLifetime makes reads report ErrExpired once lifetime has passed, to within about a second. It needs no
@@ -103,7 +105,7 @@ func applyOptions(options []WriteOption, kind Kind, isSigned bool) (chosen write
 
 // toInternal returns the fields of lookup.WriteOptions that o selects.
 func (o writeOptions) toInternal() lookup.WriteOptions {
-	converted := lookup.WriteOptions{Lifetime: o.lifetime, RequiresLive: o.failsIfExpired}
+	converted := lookup.WriteOptions{Lifetime: o.lifetime, RequiresLive: o.failsIfExpired, MayExist: o.mayExist}
 	if o.preconditions != nil {
 		converted.Condition = o.checkPreconditions
 	}

@@ -3,13 +3,14 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
+
+	"golang.org/x/term"
 
 	"pollen.example/pollen"
 )
-
-// progressStepSize is the number of bytes between two progress lines.
-const progressStepSize = 64 << 10
 
 type largeCommand struct {
 	Put largePutCommand `cmd:"" help:"Save an immutable value and print its address, OWNER/HASH."`
@@ -33,17 +34,50 @@ func (c *largePutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		address, err := client.PutLargeValue(ctx, key, bytes.NewReader(value), func(storedSize, totalSize int) {
-			if storedSize%progressStepSize == 0 {
-				printProgress("stored %d of %d KiB", storedSize>>10, totalSize>>10)
-			}
+	var address pollen.BlobAddress
+	err = c.runTransfer(ctx, func(ctx context.Context, client *pollen.Client, progress *transferProgress) error {
+		address, err = client.PutLargeValue(ctx, key, bytes.NewReader(value), func(storedSize, totalSize int) {
+			progress.report(storedSize, "stored %d of %d KiB", totalSize>>10)
 		}, pollen.WithLifetime(c.ExpiresIn))
-		if err != nil {
-			return err
-		}
-		return c.printBlobAddress(address, savedInField{})
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	return c.printBlobAddress(address, savedInField{})
+}
+
+// progressStepSize is the number of bytes between two progress lines without a terminal.
+const progressStepSize = 64 << 10
+
+// transferProgress shows the size so far: in place on a terminal, and otherwise in a line for each progressStepSize.
+type transferProgress struct {
+	*progressLine
+
+	printedSize int
+}
+
+// report formats size, in KiB, and arguments.
+func (p *transferProgress) report(size int, format string, arguments ...any) {
+	p.setText(fmt.Sprintf(format, append([]any{size >> 10}, arguments...)...))
+	if !p.isShown && size >= p.printedSize+progressStepSize {
+		p.printedSize += progressStepSize
+		printProgress(format, append([]any{p.printedSize >> 10}, arguments...)...)
+	}
+}
+
+// runTransfer is useClient for an operation that shows its own progress.
+func (f connectionFlags) runTransfer(ctx context.Context, transfer func(context.Context, *pollen.Client, *transferProgress) error) error {
+	client, err := f.openClient()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	progress := &transferProgress{progressLine: startProgressLine("waiting for the network")}
+	err = transfer(ctx, client, progress)
+	progress.stop()
+	return errors.Join(err, client.Close())
 }
 
 type largeGetCommand struct {
@@ -53,17 +87,23 @@ type largeGetCommand struct {
 }
 
 // progressWriter writes to standard output, and reports the size so far.
-type progressWriter struct{ writtenSize int }
+type progressWriter struct {
+	progress    *transferProgress
+	writtenSize int
+}
 
 func (w *progressWriter) Write(data []byte) (int, error) {
-	if w.writtenSize += len(data); w.writtenSize%progressStepSize < len(data) {
-		printProgress("received %d KiB", w.writtenSize>>10)
-	}
+	w.writtenSize += len(data)
+	w.progress.report(w.writtenSize, "received %d KiB")
 	return os.Stdout.Write(data)
 }
 
 func (c *largeGetCommand) Run(ctx context.Context) error {
-	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		return client.GetLargeValue(ctx, c.Address, new(progressWriter))
+	return c.runTransfer(ctx, func(ctx context.Context, client *pollen.Client, progress *transferProgress) error {
+		if term.IsTerminal(int(os.Stdout.Fd())) {
+			// The line would overwrite the value.
+			progress.stop()
+		}
+		return client.GetLargeValue(ctx, c.Address, &progressWriter{progress: progress})
 	})
 }

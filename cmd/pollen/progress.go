@@ -14,10 +14,11 @@ const progressLineInterval = 250 * time.Millisecond
 
 // progressLine shows a text and the elapsed time in the last line of standard error, if that is a terminal.
 type progressLine struct {
-	isShown bool
-	text    atomic.Value
-	stopped chan struct{}
-	drawing sync.WaitGroup
+	isShown  bool
+	text     atomic.Value
+	stopped  chan struct{}
+	stopOnce sync.Once
+	drawing  sync.WaitGroup
 }
 
 func startProgressLine(text string) *progressLine {
@@ -50,8 +51,8 @@ func (p *progressLine) drawUntilStopped() {
 	}
 }
 
-// stop clears the line.
+// stop clears the line. It is idempotent.
 func (p *progressLine) stop() {
-	close(p.stopped)
+	p.stopOnce.Do(func() { close(p.stopped) })
 	p.drawing.Wait()
 }

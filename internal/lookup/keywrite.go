@@ -29,6 +29,8 @@ type keyWrite struct {
 	// signed is the record of the current attempt.
 	signed *record.Record
 	isSent bool
+	// isMissing says that the members lack a blob that may have existed.
+	isMissing bool
 	// isInformed says that a quorum has shown, during the write, that nothing is above highestSequence.
 	isInformed      bool
 	highestSequence uint64
@@ -217,7 +219,12 @@ func (w *keyWrite) adoptTime(measured timeSample) (needsNewExpiry bool) {
 
 func (w *keyWrite) send() {
 	c, options := w.client, w.last.options
-	if err := cmp.Or(c.checkExpiry(w.signed, options, w.time), options.checkCancelled()); err != nil {
+	err := cmp.Or(c.checkExpiry(w.signed, options, w.time), options.checkCancelled())
+	if err != nil && w.isSent {
+		w.queue.finishWrite(err)
+		return
+	}
+	if err != nil {
 		w.queue.failLast(err)
 		return
 	}
@@ -232,10 +239,20 @@ func (w *keyWrite) send() {
 		r.liveTime = w.time
 	}
 	r.onSend = func() {
-		w.isSent = true
-		options.reportAttempt(w.signed)
+		if !w.isSent {
+			w.isSent = true
+			options.reportAttempt(w.signed)
+		}
+	}
+	if options.MayExist && w.signed.Kind == record.KindBlob && !w.isMissing {
+		r.write.Records[0], r.write.OmitsValues = w.signed.Prune(), true
 	}
 	r.onDone = func(result roundResult) {
+		if errors.Is(result.err, errMissing) {
+			w.isMissing = true
+			w.send()
+			return
+		}
 		if result.err != nil {
 			w.queue.finishWrite(result.explainError(w.signed, allowsNewer, true))
 			return

@@ -135,3 +135,16 @@ func TestWriterReplacesLeadersThatForwardNothing(t *testing.T) {
 	require.Len(t, faulty, 2)
 	require.Less(t, c.Now()-startedAt, 1500*time.Millisecond)
 }
+
+func TestBlobThatMayExistIsSavedOnlyByAQuorumThatHoldsIt(t *testing.T) {
+	for holderCount, needsValue := range map[int]bool{0: true, 42: true, 64: false} {
+		c, members, proof, _ := static.StartHomeGroup(t)
+		draft := record.Record{Kind: record.KindBlob, Sequence: 1, Value: make([]byte, record.MaxValueSize)}
+		c.StoreRecord(c.Sign(draft), members[:holderCount])
+		writer := c.AddIdleReader(proof, 0)
+		require.NoError(t, runPut(c, writer, draft, lookup.WriteOptions{MayExist: true}).err)
+		c.RunFor(6 * time.Second)
+		requireStored(t, members, c.Sign(draft))
+		require.Equal(t, needsValue, writer.Endpoint.Stats().TotalSent().Bytes > record.MaxValueSize, "%d members hold the blob", holderCount)
+	}
+}

@@ -24,6 +24,8 @@ var (
 	errContested = errors.New("contested")
 	// errEarlierEra says that the entry at roundResult.index is of an era before roundResult.config.
 	errEarlierEra = errors.New("earlier era")
+	// errMissing says that members lack the values that the write omits.
+	errMissing = errors.New("missing")
 	// errSeveralQueries says that only the entries before roundResult.index fit into one query to one range.
 	errSeveralQueries = errors.New("several queries")
 )
@@ -180,12 +182,21 @@ func (r *round) Evaluate() bool {
 	case t.IncludesHonestMember(t.FilterStatus(message.VoteInvalid)):
 		err := fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.Config().Ref, t.Config().Era)
 		r.finish(roundResult{err: err})
+	case r.needsValues(t):
+		r.finish(roundResult{err: errMissing})
 	case r.hasExpired():
 		r.finish(roundResult{err: newLifetimeError(r.write.Records[0])})
 	default:
 		r.reviewWork()
 	}
 	return false
+}
+
+// needsValues reports whether a write that omits its values is unlikely to get a quorum. A false vote costs only their upload.
+func (r *round) needsValues(t *collection.Tally) bool {
+	missing := t.FilterStatus(message.VoteMissing)
+	isLikely := missing.Count() > r.listAccepting(t).Count() || missing != 0 && r.call.GetRound() > 0 || t.IncludesHonestMember(missing)
+	return r.write.OmitsValues && isLikely
 }
 
 func (r *round) hasExpired() bool {

@@ -25,6 +25,8 @@ type WriteOptions struct {
 	// RequiresLive says that the expiry stands for a lifetime. The write then fails instead of sending a record, or
 	// reporting it as saved, after its expiry. Lifetime implies it.
 	RequiresLive bool
+	// MayExist makes the Put of a blob send its header first, and its value only if the members lack that.
+	MayExist bool
 	// CheckCancelled, if set, returns an error once the caller may have given up. It runs between the prepare and the
 	// send: a promise from after the failure could outrank the caller's later writes.
 	CheckCancelled func() error

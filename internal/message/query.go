@@ -163,6 +163,8 @@ type WriteTerms struct {
 	AllowsNewer bool
 	// NeedsTime makes each member that acknowledges give its time as the Deadline of its vote.
 	NeedsTime bool
+	// OmitsValues says that the records are pruned. A member that holds all of them votes as if they were complete.
+	OmitsValues bool
 	// Yields makes a member store no fence above a write that the sender has not seen: one that is newer than Seen.
 	Yields bool
 	Seen   record.Version
@@ -175,7 +177,7 @@ type WriteTerms struct {
 // Code implements wire.Value.
 func (t *WriteTerms) Code(c *wire.Codec) {
 	hasFenceProof := t.FenceProof != identity.Signature{}
-	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields, &hasFenceProof)
+	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields, &hasFenceProof, &t.OmitsValues)
 	t.Seen.Code(c)
 	t.Base.Code(c)
 	if hasFenceProof {

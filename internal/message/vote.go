@@ -34,6 +34,8 @@ const (
 	// VoteJointSaved replaces VoteSaved at a frozen member that is in the successor too. The checkpoint may lack such a
 	// write, so these votes count only with each other.
 	VoteJointSaved
+	// VoteMissing says that the member lacks a record whose value the Write omits.
+	VoteMissing
 )
 
 // Standing compares a Write with the other writes of its names that a member knows.
@@ -80,7 +82,7 @@ func (v *Vote) IsAcknowledgement() bool { return v.Status == VoteSaved || v.Stat
 // Code implements wire.Value.
 func (v *Vote) Code(c *wire.Codec) {
 	v.codeStatus(c)
-	c.Require(v.Status <= VoteJointSaved, "unknown vote status")
+	c.Require(v.Status <= VoteMissing, "unknown vote status")
 	if v.Status != VoteAbstain {
 		v.Ref.Code(c)
 	}

@@ -34,26 +34,49 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		request.Reply(&message.Busy{})
 		return
 	}
-	if !isWellFormed(write) {
+	complete := v.restoreValues(write)
+	if complete == nil {
+		// Most writers have sent the values to nobody yet, so a leader asks no further members.
+		v.sendVote(request, write, message.Vote{Status: message.VoteMissing, Ref: write.Ref}, nil)
 		return
 	}
-	if record.VerifyAll(write.Records, v.networkID) != nil {
+	if !isWellFormed(complete) {
+		return
+	}
+	if record.VerifyAll(complete.Records, v.networkID) != nil {
 		v.forgedAt.Add(request.From, v.env.Now())
 		return
 	}
-	vote := v.voteOnWrite(write)
+	vote := v.voteOnWrite(complete)
 	switch {
 	case request.IsOneWay:
 		// Nothing is acknowledged, so the records can share a later commit.
 		return
 	case vote.IsAcknowledgement():
-		attachment := v.addStanding(&vote, write)
+		attachment := v.addStanding(&vote, complete)
 		vote.IsWatched = len(v.subscriptions.list(write.Records[0].Key())) > 0
 		v.store.Sync(func() { v.sendVote(request, write, vote, attachment) })
 	default:
 		v.sendVote(request, write, vote, nil)
 	}
 	v.forwardWrite(request, write)
+}
+
+// restoreValues returns write with the stored records in place of those whose values it omits, or nil if one is missing.
+func (v *Replica) restoreValues(write *message.Write) *message.Write {
+	if !write.OmitsValues {
+		return write
+	}
+	complete := *write
+	complete.Records = nil
+	for _, r := range write.Records {
+		stored := v.loadRecord(r.Key())
+		if stored == nil || stored.Pruned || stored.Version() != r.Version() {
+			return nil
+		}
+		complete.Records = append(complete.Records, stored)
+	}
+	return &complete
 }
 
 // describeWrite returns the cost of the forwarded copies of write. Its vote is no larger than a refusal.

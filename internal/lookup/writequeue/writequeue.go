@@ -20,11 +20,13 @@ import (
 )
 
 const (
-	// writeWindow limits the bytes of running writes: of each range, and of all that are not stalled.
-	writeWindow = 32 << 10
-	// Blobs claim blobWeight times their size, up to maxBlobClaim, so only one full blob runs at a time. Two keep the
-	// uplink and the forwarders busy without a pause, and those then refuse the client's other writes.
-	blobWeight, maxBlobClaim = 6, writeWindow * 3 / 4
+	// totalWindow limits the bytes of the running writes that are not stalled. It fills the default upload limit at the
+	// latency of home links. Beyond minWindow, a write starts only while the uplink's queue is below maxUplinkDelay.
+	totalWindow, minWindow = 96 << 10, 16 << 10
+	maxUplinkDelay         = 50 * time.Millisecond
+	// rangeWindow limits the bytes of the running writes of one range, and keeps its forwarders busy. A blob counts
+	// blobWeight times there, because forwarders without a pause would refuse the client's other writes.
+	rangeWindow, blobWeight = 32 << 10, 2
 	// stallTimeout is the age at which a running write stops delaying the writes of other ranges.
 	stallTimeout = time.Second
 	// maxWaitingWrites limits the writes that wait for the window.
@@ -41,6 +43,8 @@ type flow struct {
 type queuedWrite struct {
 	key  keyspace.Key
 	size int
+	// claim is what it counts for in rangeWindow.
+	claim int
 	// virtualEnd is the position in the fair order.
 	virtualEnd int64
 	// prefix is that of the route of key, and zero while that is unknown.
@@ -99,9 +103,9 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 		})
 		return func(bool) { cancel() }
 	}
-	source, size := flow{first.Owner, first.Kind == record.KindBlob}, computeClaim(first, size)
+	source, claim := flow{first.Owner, first.Kind == record.KindBlob}, computeClaim(first, size)
 	w := &queuedWrite{
-		key: key, size: size, virtualEnd: max(q.virtualTime, q.flowEnds[source]) + int64(size),
+		key: key, size: size, claim: claim, virtualEnd: max(q.virtualTime, q.flowEnds[source]) + int64(claim),
 		queuedAt: q.env.Now(), deadline: deadline, onStart: onStart,
 	}
 	q.flowEnds[source] = w.virtualEnd
@@ -113,7 +117,7 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 
 // Continue is Enqueue for a write that has just released its claim, and goes on at once in the range of key.
 func (q *Queue) Continue(first *record.Record, key keyspace.Key, size int) (release func(succeeded bool)) {
-	w := &queuedWrite{key: key, size: computeClaim(first, size), startedAt: q.env.Now(), expectedDuration: q.duration}
+	w := &queuedWrite{key: key, size: size, claim: computeClaim(first, size), startedAt: q.env.Now(), expectedDuration: q.duration}
 	if route := q.findRoute(key); route != nil {
 		w.prefix = route.Config().Prefix
 	}
@@ -123,7 +127,7 @@ func (q *Queue) Continue(first *record.Record, key keyspace.Key, size int) (rele
 
 func computeClaim(first *record.Record, size int) int {
 	if first.Kind == record.KindBlob {
-		return min(size*blobWeight, maxBlobClaim)
+		return min(size*blobWeight, rangeWindow*3/4)
 	}
 	return size
 }
@@ -163,7 +167,13 @@ func (q *Queue) startWrites() {
 	if q.env.Now() >= q.unblockAt {
 		q.unblockWrites()
 	}
-	for w := q.takeNext(); w != nil; w = q.takeNext() {
+	// The writes that start now enter the uplink's queue only after this callback.
+	activeBytes, _ := q.countRunningBytes()
+	window := minWindow
+	if q.transport.GetQueueDelay() < maxUplinkDelay {
+		window = min(activeBytes+minWindow, totalWindow)
+	}
+	for w := q.takeNext(window); w != nil; w = q.takeNext(window) {
 		q.waitingCount--
 		now, onStart := q.env.Now(), w.onStart
 		w.onStart, q.virtualTime = nil, max(q.virtualTime, w.virtualEnd)
@@ -177,7 +187,7 @@ func (q *Queue) startWrites() {
 	if len(q.flowEnds) > 2*q.waitingCount {
 		maps.DeleteFunc(q.flowEnds, func(_ flow, end int64) bool { return end <= q.virtualTime || q.waitingCount == 0 })
 	}
-	q.scheduleReview(stallTimeout / 8)
+	q.scheduleReview(maxUplinkDelay)
 }
 
 // isTooLate reports whether w would probably miss its deadline. A write that has hardly waited runs anyway.
@@ -198,8 +208,8 @@ func (q *Queue) unblockWrites() {
 	slices.SortStableFunc(q.waiting, func(a, b *queuedWrite) int { return cmp.Compare(a.virtualEnd, b.virtualEnd) })
 }
 
-// takeNext removes the first write whose range has space, and returns it, or nil if the window is full.
-func (q *Queue) takeNext() *queuedWrite {
+// takeNext removes the first write whose range has space, and returns it, or nil if the active bytes would exceed window.
+func (q *Queue) takeNext(window int) *queuedWrite {
 	activeBytes, rangeBytes := q.countRunningBytes()
 	for {
 		source := q.selectSource(rangeBytes)
@@ -207,7 +217,7 @@ func (q *Queue) takeNext() *queuedWrite {
 			return nil
 		}
 		w := (*source)[0]
-		if w.onStart != nil && activeBytes+w.size > writeWindow {
+		if w.onStart != nil && activeBytes+w.size > window {
 			return nil
 		}
 		if *source = (*source)[1:]; w.onStart == nil {
@@ -216,7 +226,7 @@ func (q *Queue) takeNext() *queuedWrite {
 		if route := q.findRoute(w.key); route != nil {
 			w.prefix = route.Config().Prefix
 		}
-		if rangeBytes[w.prefix]+w.size <= writeWindow {
+		if rangeBytes[w.prefix]+w.claim <= rangeWindow {
 			return w
 		}
 		q.blockWrite(w)
@@ -227,7 +237,7 @@ func (q *Queue) takeNext() *queuedWrite {
 func (q *Queue) selectSource(rangeBytes map[keyspace.Prefix]int) *[]*queuedWrite {
 	source := &q.waiting
 	for _, blocked := range q.blocked {
-		if len(blocked.writes) == 0 || rangeBytes[blocked.prefix]+blocked.writes[0].size > writeWindow {
+		if len(blocked.writes) == 0 || rangeBytes[blocked.prefix]+blocked.writes[0].claim > rangeWindow {
 			continue
 		}
 		if len(*source) == 0 || blocked.writes[0].virtualEnd <= (*source)[0].virtualEnd {
@@ -245,12 +255,12 @@ func (q *Queue) blockWrite(w *queuedWrite) {
 	q.blocked[index].writes = insertSorted(q.blocked[index].writes, w)
 }
 
-// countRunningBytes returns the size of the running writes that are not stalled, and of all by range.
+// countRunningBytes returns the size of the running writes that are not stalled, and the claims of all by range.
 func (q *Queue) countRunningBytes() (activeBytes int, rangeBytes map[keyspace.Prefix]int) {
 	stallAge := overload.ExtendTimeout(q.transport, stallTimeout+time.Duration(overload.Reply)*q.transport.GetQueueDelay(), overload.Reply)
 	rangeBytes = map[keyspace.Prefix]int{}
 	for _, w := range q.running {
-		rangeBytes[w.prefix] += w.size
+		rangeBytes[w.prefix] += w.claim
 		if q.env.Now()-w.startedAt < stallAge {
 			activeBytes += w.size
 		}
