@@ -42,7 +42,7 @@ func (c *Client) WriteInbox(control *record.Record, records []*record.Record, ti
 			default:
 				c.rememberSaved(control)
 				if route := c.router.FindRoute(control.Key()); route != nil && len(records) > 0 {
-					watch.AnnounceStored(c.transport, route, control)
+					watch.AnnounceStored(c.transport, route, control, 0)
 				}
 				onDone(nil)
 			}

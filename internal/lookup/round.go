@@ -228,7 +228,7 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 		c.writeLatency = writequeue.UpdateDuration(c.writeLatency, r.expectedLatency, r.call.GetDuration())
 		// The watchers of a bulk write make a quorum read instead.
 		if len(r.write.Records) == 1 && first.Kind != record.KindBlob {
-			watch.AnnounceStored(c.transport, t.Route, first)
+			watch.AnnounceStored(c.transport, t.Route, first, t.ListAcknowledging(func(vote *message.Vote) bool { return !vote.IsWatched }))
 		}
 	}
 	r.onDone(result)

@@ -32,10 +32,11 @@ func listNotifiers(route *routing.Route, key keyspace.Key, count int) (slots rin
 	return slots
 }
 
-// AnnounceStored lets the members push stored, which a quorum of route has acknowledged, to its watchers.
-func AnnounceStored(t rpc.Transport, route *routing.Route, stored *record.Record) {
+// AnnounceStored lets the members push stored, which a quorum of route has acknowledged, to its watchers. The
+// members in unwatched have none.
+func AnnounceStored(t rpc.Transport, route *routing.Route, stored *record.Record, unwatched ring.Slots) {
 	announcement := &message.WriteStored{Key: stored.Key(), Version: stored.Version()}
-	for slot := range listNotifiers(route, announcement.Key, notifierCount+spareNotifierCount).All() {
+	for slot := range (listNotifiers(route, announcement.Key, notifierCount+spareNotifierCount) &^ unwatched).All() {
 		t.Send(route.Contact(slot), announcement)
 	}
 }
