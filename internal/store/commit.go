@@ -11,7 +11,7 @@ import (
 
 const (
 	// lazyCommitDelay is how long a change stays in memory if no Sync asks for it.
-	lazyCommitDelay = time.Second
+	lazyCommitDelay = 10 * time.Second
 	// eagerCommitSize is the number of pending bytes that start a commit without a Sync.
 	eagerCommitSize = 256 << 10
 	// backloggedSize is the number of unsynced bytes at which bulk writers should pause.
