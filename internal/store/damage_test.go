@@ -131,3 +131,21 @@ func TestFilesRemovedWhileInUseFailTheStore(t *testing.T) {
 		require.ErrorIs(t, f.Err(), ErrCorrupt, name)
 	}
 }
+
+func TestCommitTakesOverACheckThatItHasPrevented(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not remove open files")
+	}
+	f := openFileFixture(t, t.TempDir())
+	putRecords(t, f.Store, 3*segmentSize/2/4000, 1, 4000)
+	f.waitUntilIdle()
+	require.NoError(t, os.Remove(f.files.log.buildPath(0)))
+	f.files.commitMutex.Lock()
+	require.NoError(t, f.files.Verify())
+	f.files.commitMutex.Unlock()
+	f.SetState("key", []byte{1})
+	isDurable := false
+	f.Sync(func() { isDurable = true })
+	f.runUntil(func() bool { return isDurable || f.Err() != nil })
+	require.ErrorIs(t, f.Err(), ErrCorrupt)
+}

@@ -46,6 +46,8 @@ type FileDisk struct {
 	commitMutex sync.Mutex
 	// commitStartedAt is nil unless a commit is running.
 	commitStartedAt atomic.Pointer[time.Time]
+	// isVerifyPending makes the next commit check all files, and not only those that it continues.
+	isVerifyPending atomic.Bool
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -145,7 +147,12 @@ func (d *FileDisk) writeCommit(commit Commit) error {
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
 	d.log.start = commit.Start
-	if err := d.verifyFiles(); err != nil {
+	// A check of all segments would cost more than the rest of a small commit.
+	verifiedOffset := commit.Offset - 1
+	if d.isVerifyPending.Swap(false) {
+		verifiedOffset = 0
+	}
+	if err := d.verifyFiles(verifiedOffset); err != nil {
 		return err
 	}
 	if !d.isTailRemoved {
@@ -172,16 +179,19 @@ func (d *FileDisk) writeHeader(header []byte) error {
 }
 
 // Verify returns an error that wraps ErrCorrupt if another program has deleted, replaced or
-// truncated a file. It returns nil during a commit, which makes the same check.
+// truncated a file. During a commit it returns nil, and leaves the check to the next one.
 func (d *FileDisk) Verify() error {
 	if !d.commitMutex.TryLock() {
+		d.isVerifyPending.Store(true)
 		return nil
 	}
 	defer d.commitMutex.Unlock()
-	return d.verifyFiles()
+	return d.verifyFiles(0)
 }
 
-func (d *FileDisk) verifyFiles() error { return cmp.Or(d.header.verify(), d.log.verify()) }
+func (d *FileDisk) verifyFiles(offset int64) error {
+	return cmp.Or(d.header.verify(), d.log.verify(offset))
+}
 
 // After implements Disk.
 func (d *FileDisk) After(delay time.Duration, callback func()) {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"pollen.example/pollen/internal/fileio"
 )
 
 const markerNameFormat = "store-%016d.marker"
@@ -18,14 +17,14 @@ type marker struct {
 	directory string
 	// offsets are those of the existing files, in ascending order. A restore can add a second file.
 	offsets []int64
-	// syncDirectory is fileio.SyncDirectory, unless a test observes it.
+	// syncDirectory is the function of that name, unless a test observes it.
 	syncDirectory func(directory string) error
 }
 
 // openMarker finds the marker in directory, or creates one.
 func openMarker(directory string) (*marker, error) {
 	offsets, err := listFileNumbers(directory, markerNameFormat)
-	m := &marker{directory: directory, offsets: offsets, syncDirectory: fileio.SyncDirectory}
+	m := &marker{directory: directory, offsets: offsets, syncDirectory: syncDirectory}
 	if err != nil || len(offsets) > 0 {
 		return m, err
 	}

@@ -72,6 +72,7 @@ func openTrackedFileWithFlags(path string, flags int) (*trackedFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	disableAccessTimes(file)
 	return &trackedFile{file, opened, opened.Size()}, nil
 }
 

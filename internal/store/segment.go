@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-
-	"pollen.example/pollen/internal/fileio"
 )
 
 const (
@@ -170,10 +168,10 @@ func (s *segmentSet) remove(index int64) {
 	delete(s.files, index)
 }
 
-// verify checks the files of the segments that are in use.
-func (s *segmentSet) verify() (err error) {
+// verify checks the files of the segments that are in use, from that of offset on.
+func (s *segmentSet) verify(offset int64) (err error) {
 	for _, index := range s.listIndexes() {
-		if err == nil && index >= s.start/segmentSize {
+		if err == nil && index >= max(s.start, offset)/segmentSize {
 			err = s.getFile(index).verify()
 		}
 	}
@@ -181,7 +179,7 @@ func (s *segmentSet) verify() (err error) {
 }
 
 func (s *segmentSet) syncNames() error {
-	err := fileio.SyncDirectory(s.directory)
+	err := syncDirectory(s.directory)
 	s.hasUnsyncedName = err != nil
 	return err
 }

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	_ "unsafe" // For go:linkname.
+
+	"golang.org/x/sys/unix"
+)
+
+// The runtime keeps these two functions available to other packages; see go.dev/issue/67401.
+
+//go:linkname enterBlockingSyscall runtime.entersyscallblock
+func enterBlockingSyscall()
+
+//go:linkname exitSyscall runtime.exitsyscall
+func exitSyscall()
+
+// callBlocking makes a system call that waits for the disk. A peer runs with GOMAXPROCS=1, and an ordinary call would stop
+// its event loop until the runtime's monitor thread has woken twice. See journal/reads-beside-commits.md.
+//
+//go:nosplit
+//go:norace
+func callBlocking(trap, argument uintptr) syscall.Errno {
+	enterBlockingSyscall()
+	_, _, errno := syscall.RawSyscall6(trap, argument, 0, 0, 0, 0, 0)
+	exitSyscall()
+	return errno
+}
+
+func syncFile(file *os.File, name string, trap uintptr) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	errno := syscall.EINTR
+	err = raw.Control(func(descriptor uintptr) {
+		for errno == syscall.EINTR {
+			errno = callBlocking(trap, descriptor)
+		}
+	})
+	if err == nil && errno != 0 {
+		return &os.PathError{Op: name, Path: file.Name(), Err: errno}
+	}
+	return err
+}
+
+// syncData makes the contents and the size of file durable, but not its timestamps. For bytes that
+// replace others, that saves a commit of the file system's journal.
+func syncData(file *os.File) error { return syncFile(file, "fdatasync", unix.SYS_FDATASYNC) }
+
+func syncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(file, "fsync", unix.SYS_FSYNC), file.Close())
+}
+
+// disableAccessTimes keeps the first read after each write from updating the inode, for which it can wait for the
+// file system's journal.
+func disableAccessTimes(file *os.File) {
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_NOATIME) // Only the owner of file may, and others lose only time.
+}
