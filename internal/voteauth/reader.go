@@ -31,7 +31,7 @@ type Reader struct {
 }
 
 type memberKey struct {
-	voteKey      [32]byte
+	tagKey       [32]byte
 	invalidCount int
 }
 
@@ -79,17 +79,17 @@ func (r *Reader) Verify(proof *Proof, getVoter func(slot int) (identity.ID, [32]
 func (r *Reader) verifyTag(id identity.ID, digest [32]byte, actual tag) bool {
 	member := r.members[id]
 	if member == nil {
-		keys, err := r.deriver.DeriveKeys(id)
+		tagKey, err := r.deriver.DeriveTagKey(id)
 		if err != nil {
 			return false
 		}
-		member = &memberKey{voteKey: keys.Vote}
+		member = &memberKey{tagKey: tagKey}
 		r.members[id] = member
 	}
 	if member.invalidCount == MaxInvalidTags {
 		return false
 	}
-	expected := computeTag(member.voteKey, id, digest)
+	expected := computeTag(member.tagKey, id, digest)
 	if hmac.Equal(expected[:], actual[:]) {
 		return true
 	}

@@ -7,9 +7,9 @@
 package voteauth
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"slices"
+
+	"golang.org/x/crypto/blake2s"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/packet"
@@ -22,8 +22,7 @@ const (
 	// MaxItems is the largest number of reads in a round.
 	MaxItems = 64
 	// tagSize lets a guessed tag pass with probability 2^-32.
-	tagSize   = 4
-	tagDomain = "pollen vote tag v1\x00"
+	tagSize = 4
 )
 
 // Challenge identifies one read.
@@ -44,9 +43,10 @@ type tag [tagSize]byte
 // Code implements wire.Value.
 func (t *tag) Code(c *wire.Codec) { c.Fixed(t[:]) }
 
-func computeTag(voteKey [32]byte, member identity.ID, digest [32]byte) tag {
-	mac := hmac.New(sha256.New, voteKey[:])
-	input := slices.Concat([]byte(tagDomain), member[:], digest[:])
+// computeTag is keyed BLAKE2s. It covers member, because both parties hold tagKey.
+func computeTag(tagKey [32]byte, member identity.ID, digest [32]byte) tag {
+	mac, _ := blake2s.New256(tagKey[:]) // It fails only for a longer key.
+	input := slices.Concat(member[:], digest[:])
 	mac.Write(input)
 	return tag(mac.Sum(input[:0]))
 }
@@ -76,9 +76,9 @@ func (s *Signer) Authenticate(items []Item) Authenticator {
 	tags := make([]tag, len(items))
 	for index, item := range items {
 		// No client has a challenge that is not a valid key, so its tag stays zero.
-		keys, err := s.deriver.DeriveKeys(identity.ID(item.Challenge))
+		tagKey, err := s.deriver.DeriveTagKey(identity.ID(item.Challenge))
 		if err == nil {
-			tags[index] = computeTag(keys.Vote, s.self, item.Digest)
+			tags[index] = computeTag(tagKey, s.self, item.Digest)
 		}
 	}
 	return Authenticator{tags}
