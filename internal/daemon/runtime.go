@@ -12,14 +12,23 @@ const (
 	peerThreadCount = 1
 	// peerGCPercent trades some CPU for a smaller heap.
 	peerGCPercent = 50
+	// peerBallastSize adds 4 MiB to the allocations between two collections, which a small heap would otherwise need every
+	// few seconds. A higher peerGCPercent would multiply large heaps too. See journal/peer-memory.md.
+	peerBallastSize = 8 << 20
 	// supervisorGCPercent trades memory for fewer collections, each of which slows the event loop.
 	supervisorGCPercent = 200
 )
+
+// ballast counts as live heap. Its pages are never touched, so they take no physical memory.
+var ballast []byte //nolint:unused // The garbage collector reads it.
 
 // ConfigurePeerRuntime keeps a process that runs only a peer small, unless the environment tunes the runtime itself.
 func ConfigurePeerRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(peerThreadCount)
+	}
+	if os.Getenv("GOGC") == "" {
+		ballast = make([]byte, peerBallastSize)
 	}
 	setDefaultGCPercent(peerGCPercent)
 }
