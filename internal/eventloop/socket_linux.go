@@ -14,8 +14,12 @@ import (
 	"pollen.example/pollen/internal/lru"
 )
 
-// maxSourceCount limits the remote peers whose source address a socket remembers.
-const maxSourceCount = 8192
+const (
+	// A socket remembers the source address for at most maxSourceCount remote peers. Above minSourceCount, it forgets
+	// those that have been silent for maxSourceIdleTime, which exceeds the timeout of a NAT mapping.
+	minSourceCount, maxSourceCount = 256, 8192
+	maxSourceIdleTime              = 10 * time.Minute
+)
 
 // rawSocket makes its non-blocking system calls without telling the Go scheduler. An ordinary
 // call wakes the runtime's monitor thread, which costs a mostly idle process several context
@@ -43,6 +47,8 @@ type sourceEntry struct {
 	// isDefault, which is valid once isChecked is set, says that the kernel chose address by itself at the first exchange. It
 	// then keeps choosing, so that the source follows a new default route.
 	isChecked, isDefault bool
+	// usedAt is the Unix time, in seconds, of the latest datagram from the peer, or else of the first to it.
+	usedAt int64
 }
 
 // socketCall is one recvmsg or sendmsg.
@@ -170,10 +176,12 @@ func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, err
 	var local netip.Addr
 	if s.arrivedAt, local = s.read.parseControl(); local.IsValid() {
 		s.sourceMutex.Lock()
-		if entry, isKnown := s.sources.Get(remote); entry.address != local {
+		entry, isKnown := s.sources.Peek(remote)
+		if entry.address != local {
 			// A stranger's datagram must stay cheap, so its check waits for the reply.
-			s.sources.Add(remote, sourceEntry{address: local, isChecked: isKnown, isDefault: isKnown && findDefaultSource(remote) == local})
+			entry = sourceEntry{address: local, isChecked: isKnown, isDefault: isKnown && findDefaultSource(remote) == local}
 		}
+		s.storeSource(remote, entry, isKnown)
 		s.sourceMutex.Unlock()
 	}
 	return size, remote, nil
@@ -212,12 +220,23 @@ func (s *rawSocket) findFixedSource(to netip.AddrPort) (source netip.Addr, isFix
 	entry, isKnown := s.sources.Peek(to)
 	if !isKnown {
 		// The entry makes the peer known, so that its reply is checked at once.
-		s.sources.Add(to, sourceEntry{isChecked: true, isDefault: true})
+		s.storeSource(to, sourceEntry{isChecked: true, isDefault: true}, false)
 	} else if !entry.isChecked {
 		entry.isChecked, entry.isDefault = true, findDefaultSource(to) == entry.address
 		s.sources.Add(to, entry)
 	}
 	return entry.address, isKnown && !entry.isDefault
+}
+
+// storeSource marks entry as used now. The caller holds sourceMutex.
+func (s *rawSocket) storeSource(remote netip.AddrPort, entry sourceEntry, isKnown bool) {
+	entry.usedAt = time.Now().Unix()
+	s.sources.Add(remote, entry)
+	if !isKnown {
+		lru.RemoveIdle(s.sources, minSourceCount, func(oldest sourceEntry) bool {
+			return entry.usedAt-oldest.usedAt > int64(maxSourceIdleTime/time.Second)
+		})
+	}
 }
 
 // findDefaultSource returns the source address of the kernel's route to remote, or zero. It sends nothing.

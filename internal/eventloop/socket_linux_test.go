@@ -2,10 +2,13 @@ package eventloop
 
 import (
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/lru"
 )
 
 func TestReplyLeavesFromTheAddressOfItsRequest(t *testing.T) {
@@ -76,4 +79,18 @@ func TestDefaultSourceIsKnownBeforeTheSecondRequest(t *testing.T) {
 	require.NoError(t, err)
 	entry, _ := socket.(*rawSocket).sources.Peek(from)
 	require.True(t, entry.isDefault)
+}
+
+func TestSocketForgetsTheSourcesOfSilentPeers(t *testing.T) {
+	s := &rawSocket{sources: lru.New[netip.AddrPort, sourceEntry](maxSourceCount)}
+	makeAddress := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), port) }
+	for port := range uint16(3 * minSourceCount) {
+		s.sources.Add(makeAddress(port), sourceEntry{usedAt: time.Now().Add(-2 * maxSourceIdleTime).Unix()})
+	}
+	s.findFixedSource(makeAddress(9999))
+	require.Equal(t, minSourceCount, s.sources.Len())
+	for port := range uint16(2 * minSourceCount) {
+		s.findFixedSource(makeAddress(port))
+	}
+	require.Equal(t, 2*minSourceCount+1, s.sources.Len())
 }

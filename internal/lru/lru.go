@@ -19,3 +19,15 @@ func NewWithEviction[K comparable, V any](capacity int, onEvict func(K, V)) *Cac
 	}
 	return cache
 }
+
+// RemoveIdle removes the least recently used entries of cache while isIdle accepts them and over minCount remain.
+// A cache that calls it with each addition follows the rate of additions, instead of growing to its capacity.
+func RemoveIdle[K comparable, V any](cache *Cache[K, V], minCount int, isIdle func(V) bool) {
+	for cache.Len() > minCount {
+		_, oldest, _ := cache.GetOldest()
+		if !isIdle(oldest) {
+			return
+		}
+		cache.RemoveOldest()
+	}
+}

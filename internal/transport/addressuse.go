@@ -3,6 +3,15 @@ package transport
 import (
 	"net/netip"
 	"time"
+
+	"pollen.example/pollen/internal/lru"
+)
+
+const (
+	// maxIdleTime is how long a link or an address is remembered without use. It exceeds the timeout of a NAT mapping.
+	maxIdleTime = 10 * time.Minute
+	// minRetainedCount is the number of links or addresses that stay regardless, which covers the members of a few groups.
+	minRetainedCount = 256
 )
 
 // addressUse holds the times of the latest datagrams to and from one address. A link cannot: a process has
@@ -12,6 +21,9 @@ type addressUse struct{ sentAt, receivedAt time.Duration }
 func (s *socketState) openAddressUse(address netip.AddrPort) *addressUse {
 	use, found := s.addressUses.Get(address)
 	if !found {
+		lru.RemoveIdle(s.addressUses, minRetainedCount, func(oldest *addressUse) bool {
+			return s.env.Now()-max(oldest.sentAt, oldest.receivedAt) > maxIdleTime
+		})
 		use = new(addressUse)
 		s.addressUses.Add(address, use)
 	}
