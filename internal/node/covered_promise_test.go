@@ -105,6 +105,15 @@ func (n *promiseNetwork) storeSyncedPromises() {
 	for _, staged := range n.staged {
 		n.storeAt(staged.holders, staged.promise)
 	}
+	n.syncStores()
+}
+
+func (n *promiseNetwork) syncStores() {
+	for _, config := range n.configs {
+		for _, peer := range n.ListMembers(config) {
+			peer.Groups.Store().Sync(func() {})
+		}
+	}
 	n.RunFor(2 * time.Second)
 }
 
@@ -235,6 +244,7 @@ func TestPartlyCoveredPromiseOfABareQuorumSurvives(t *testing.T) {
 		"catch-up with an empty range": {run: func(n *promiseNetwork) {
 			peer := n.members[0]
 			peer.Groups.Store().DeleteOutside(nil)
+			peer.Groups.Store().Sync(func() {})
 			n.RunFor(2 * time.Second)
 			cluster.CrashPeers(n.members[:1])
 			n.StartPeer(peer)
