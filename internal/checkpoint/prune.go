@@ -20,6 +20,8 @@ const (
 	// the filters of all members cost less than the transfer of such records to all members.
 	sampleSize      = 3
 	minRareKeyCount = 4
+	// firstSampleFactor raises that count for the first sample, because most slow handoffs end before the second.
+	firstSampleFactor = 8
 	// maxSampleInterval limits the backoff between two samples.
 	maxSampleInterval = 16 * callTimeout
 )
@@ -59,8 +61,13 @@ func (p *pruner) scheduleSample(sampleCount int) {
 		if h.stored != nil {
 			return
 		}
-		if p.scheduleSample(sampleCount + 1); p.signer.updateFrozenState() {
-			p.takeSample()
+		p.scheduleSample(sampleCount + 1)
+		threshold := minRareKeyCount
+		if sampleCount == 0 {
+			threshold *= firstSampleFactor
+		}
+		if p.signer.updateFrozenState() {
+			p.takeSample(threshold)
 		}
 	})
 }
@@ -93,14 +100,15 @@ func (g page) addFilter(filter keyFilter, threshold int) (keys []keyspace.Key) {
 	return keys
 }
 
-func (p *pruner) takeSample() {
+// takeSample starts the pruning if most of the sampled members lack threshold keys of one page.
+func (p *pruner) takeSample(threshold int) {
 	h := p.signer.handoff
 	sample, picker, asked, rareKeyCount := p.buildPage(h.env.Random().Uint64()), h.sync.NewPicker(h.predecessor), ring.Slots(0), 0
 	for range min(sampleSize, h.predecessor.Size()-1) {
 		slot := picker.PickSlot(asked)
 		asked = asked.With(slot)
 		p.requestFilter(slot, sample.prefix, 0, func(filter keyFilter) {
-			if rareKeyCount += len(sample.addFilter(filter, sampleSize/2+1)); rareKeyCount >= minRareKeyCount {
+			if rareKeyCount += len(sample.addFilter(filter, sampleSize/2+1)); rareKeyCount >= threshold {
 				p.startPruning()
 			}
 		})

@@ -1,12 +1,15 @@
 package group_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/cluster"
@@ -34,4 +37,36 @@ func TestColluderCannotInjectRecordsThroughStateTransfer(t *testing.T) {
 	for _, peer := range n.Peers {
 		require.LessOrEqual(t, peer.Status().RecordCount, uint64(cluster.RecordCount))
 	}
+}
+
+func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	members, sequence := n.ListMembers(config), 0
+	// writeFor returns the share of the written copies that the members have stored.
+	writeFor := func(sender *testPeer, duration time.Duration, recipientCount int) float64 {
+		storedCount, writeCount := 0, int(duration/time.Second)
+		for range writeCount {
+			sequence++
+			r, err := record.Sign(record.Record{Name: strconv.Itoa(sequence), Sequence: 1, Value: make([]byte, 1000)}, n.Parameters.ID, sender.Key)
+			require.NoError(t, err)
+			slots := n.Random().Perm(config.Size())[:recipientCount]
+			for _, slot := range slots {
+				sender.Transport.Send(config.Contact(slot), &message.Write{QueryHeader: message.QueryHeader{Ref: config.Ref}, Records: []*record.Record{r}})
+			}
+			n.RunFor(time.Second)
+			for _, slot := range slots {
+				if _, isStored := members[slot].Groups.Store().Lookup(r.Key()); isStored {
+					storedCount++
+				}
+			}
+		}
+		return float64(storedCount) / float64(writeCount*recipientCount)
+	}
+	require.InDelta(t, 1, writeFor(members[0], 5*time.Minute, config.Size()), 0, "complete writes")
+	writeFor(members[0], 5*time.Minute, config.Size()/2)
+	require.Less(t, writeFor(members[0], 2*time.Minute, config.Size()/2), 0.2, "partial writes")
+	require.InDelta(t, 1, writeFor(members[1], time.Minute, config.Size()), 0, "writes of another member")
+	n.ServeFor(time.Minute)
 }

@@ -26,7 +26,7 @@ type timing struct {
 	probe time.Duration
 	// overdue is the time within which a peer normally answers: 1.25 s.
 	overdue time.Duration
-	// repair separates two anti-entropy sessions: 10 s.
+	// repair separates two anti-entropy sessions before a handoff: 10 s.
 	repair time.Duration
 	// grace is the extra wait for running sources, and for the survivors of a recovery: 5 s.
 	grace time.Duration

@@ -27,7 +27,7 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (select
 		}
 		permission := m.getVotePermission()
 		if permission.Write == lifecycle.WriteStoreOnly && selected.Config == nil {
-			selected = replica.Membership{Config: m.config, Writable: true}
+			selected = replica.Membership{Config: m.config, Writable: true, Debts: g.transfers.Debts}
 		}
 		if permission.Read == lifecycle.ReadNone {
 			continue
@@ -44,7 +44,7 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (select
 func (m *membership) describeVotes(permission lifecycle.Permission) replica.Membership {
 	votes := replica.Membership{
 		Config: m.config, Writable: permission.Write == lifecycle.WriteOrdinary,
-		IsPartial: permission.Read == lifecycle.ReadPartial, IsIsolated: m.isolatedAt != 0,
+		IsPartial: permission.Read == lifecycle.ReadPartial, IsIsolated: m.isolatedAt != 0, Debts: m.transfers.Debts,
 	}
 	if permission.Write == lifecycle.WriteJoint {
 		votes.Joint = m.joint

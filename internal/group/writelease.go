@@ -1,12 +1,14 @@
 package group
 
 import (
+	"cmp"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -115,10 +117,12 @@ func (m *membership) requestMemberLeases() {
 
 // requestGroupLease needs the grants of more than FaultLimit members of config, of which one is honest. It waits
 // for them longer than the failure detector would, so that slow or lossy links alone do not end a lease.
+//
+// It first asks a few more members than it needs, and the others only if those are late or refuse.
 func (s *services) requestGroupLease(config *ring.Config, prefix keyspace.Prefix) {
 	request, others := s.leases.StartRequest(), s.listOtherSlots(config)
-	grantCount, isComplete := 0, false
-	var cancelCalls []env.Cancel
+	unasked, grantCount, isComplete := others, 0, false
+	var cancels []env.Cancel
 	countGrants := func() {
 		requiredCount := config.FaultLimit() + 1
 		if others != config.AllSlots() && s.leases.Covers(prefix, 0) {
@@ -128,21 +132,29 @@ func (s *services) requestGroupLease(config *ring.Config, prefix keyspace.Prefix
 		if !isComplete && grantCount >= requiredCount {
 			isComplete = true
 			s.leases.Add(request, prefix)
-			for _, cancel := range cancelCalls {
-				cancel()
-			}
+			cancelAll(cancels)
 		}
 	}
+	var askMembers func(count int)
 	handleReply := func(reply *message.WriteLeaseReply) {
 		if s.isUsableGrant(reply) {
 			grantCount++
 			countGrants()
+		} else {
+			askMembers(1)
+		}
+	}
+	askMembers = func(count int) {
+		responsive, direct := ^s.detector.ListSuspects(config), config.Reachable()
+		for ; count > 0 && unasked != 0 && !isComplete; count-- {
+			slot := s.pickSlot(cmp.Or(unasked&responsive&direct, unasked&responsive, unasked))
+			unasked = unasked.Without(slot)
+			cancels = append(cancels, s.callForLease(config.Contact(slot), prefix, s.timing.pause, handleReply))
 		}
 	}
 	countGrants()
-	for slot := range others.All() {
-		cancelCalls = append(cancelCalls, s.callForLease(config.Contact(slot), prefix, s.timing.pause, handleReply))
-	}
+	askMembers(config.FaultLimit() + 2 + config.FaultLimit()/4)
+	cancels = append(cancels, overload.StartTimer(s.env, s.transport, s.timing.overdue, overload.Reply, func() { askMembers(config.Size()) }))
 }
 
 func (g *Manager) handleWriteLeaseRequest(request *rpc.Request, m *message.WriteLeaseRequest) {

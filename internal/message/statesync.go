@@ -28,8 +28,9 @@ const (
 	MaxHintCount = 96
 	// MaxSymbolCount is the length of the sketch of an index.
 	MaxSymbolCount = 1408
-	// MaxKeyCount limits the keys of a RecordBatchRequest.
-	MaxKeyCount = 16
+	// MaxKeyCount limits the keys of a RecordBatchRequest, and MaxBulkKeyCount those of one with Bulk.
+	MaxKeyCount     = 16
+	MaxBulkKeyCount = 32
 )
 
 // Scope names the state that a peer asks a source for. The group layer interprets it.
@@ -158,13 +159,16 @@ type RecordBatchRequest struct {
 	MinSequences []uint64
 	// Bulk asks for a BulkRecordBatch instead of a RecordBatch.
 	Bulk bool
+	// Yields lets a source whose processor is busy answer with Busy, and gives the reply a small share of its upload.
+	Yields bool
 }
 
 // Code implements wire.Value.
 func (m *RecordBatchRequest) Code(c *wire.Codec) {
-	wire.Slice(c, &m.Keys, MaxKeyCount)
-	wire.SliceFunc(c, &m.MinSequences, MaxKeyCount, wire.Uint[uint64])
-	c.Flags(&m.Bulk)
+	wire.Slice(c, &m.Keys, MaxBulkKeyCount)
+	wire.SliceFunc(c, &m.MinSequences, MaxBulkKeyCount, wire.Uint[uint64])
+	c.Flags(&m.Bulk, &m.Yields)
+	c.Require(m.Bulk || len(m.Keys) <= MaxKeyCount, "too many keys")
 }
 
 // RecordBatch answers RecordBatchRequest with the records of its keys, in order. It omits those
@@ -175,7 +179,7 @@ type RecordBatch struct {
 
 // Code implements wire.Value.
 func (m *RecordBatch) Code(c *wire.Codec) {
-	wire.SliceFunc(c, &m.Records, MaxKeyCount, wire.Ref[record.Record])
+	wire.SliceFunc(c, &m.Records, MaxBulkKeyCount, wire.Ref[record.Record])
 }
 
 // BulkRecordBatch is a RecordBatch with bulk priority.

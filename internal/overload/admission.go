@@ -22,13 +22,18 @@ const (
 	ClassMembership
 	// ClassHandoff is the state transfer of a handoff, and anti-entropy.
 	ClassHandoff
-	// ClassBulk is the copy of a range.
+	// ClassBulk is the copy of a range for a member, which cannot vote without it.
 	ClassBulk
 	// ClassDirectWrite replaces ClassWrite for the copies of a write in a group with a reachable quorum.
 	ClassDirectWrite
+	// ClassLearner is the copy of a range for a candidate, while its group has slack. It yields to all other work.
+	ClassLearner
 	// ClassCount is the number of classes.
 	ClassCount
 )
+
+// IsCopy reports whether c is the class of a copy of a range.
+func (c Class) IsCopy() bool { return c == ClassBulk || c == ClassLearner }
 
 // MaxLevel is the highest Work.Level.
 const MaxLevel = 127
@@ -83,8 +88,12 @@ type Gate struct {
 // fans out also yields to loadDelay, the load signal: it costs other peers more than the local one.
 func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDelay time.Duration) bool {
 	limit := MaxQueueDelay
-	if work.Class == ClassRead {
+	switch work.Class {
+	case ClassRead:
 		limit = maxReadDelay
+	case ClassLearner:
+		limit = 0
+	default:
 	}
 	usage, budget := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
 	if usage > budget && work.Bytes > minFanoutBytes {

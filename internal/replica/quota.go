@@ -20,6 +20,9 @@ const (
 	maxUpdateFill = 2
 	// minWorkBits is the first demand, for each recordCost of a write.
 	minWorkBits = 10
+	// maxDebtPressure limits the demand on a sender in debt to 22 bits for a usual record. That costs an attacker more than
+	// the omitted copies would, and still lets a client write through a forwarder that is in debt.
+	maxDebtPressure = 0.8
 	// recordCost is the number of bytes that a record counts for, besides its value.
 	recordCost = 1024
 	// promiseCost is the number of bytes that a promise counts for in the rate.
@@ -110,6 +113,15 @@ func (q *quota) computeWorkBits(now time.Duration, prefix keyspace.Prefix, fill 
 		cost += computeCost(r)
 	}
 	return max(convertToWorkBits(burstCount-1, cost), convertToWorkBits((min(fill, 1)-freeFill)/(1-freeFill), planned.growth))
+}
+
+// computeDebtWorkBits returns the proof of work that planned needs from a sender with the given writedebt pressure.
+func computeDebtWorkBits(pressure float64, planned change) uint8 {
+	cost := 0
+	for _, r := range planned.records {
+		cost += computeCost(r)
+	}
+	return convertToWorkBits(pressure*maxDebtPressure, cost)
 }
 
 // convertToWorkBits returns the demand for byteCount bytes. For recordCost bytes, it rises from

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/wire"
+	"pollen.example/pollen/internal/writedebt"
 )
 
 const (
@@ -47,7 +48,7 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		v.forgedAt.Add(request.From, v.env.Now())
 		return
 	}
-	vote := v.voteOnWrite(complete)
+	vote := v.voteOnWrite(request, complete)
 	switch {
 	case request.IsOneWay:
 		// Nothing is acknowledged, so the records can share a later commit.
@@ -112,16 +113,16 @@ func isWellFormed(write *message.Write) bool {
 }
 
 // voteOnWrite merges all records of write or none. The caller sends an acknowledgement only after the store is synchronized.
-func (v *Replica) voteOnWrite(write *message.Write) message.Vote {
+func (v *Replica) voteOnWrite(request *rpc.Request, write *message.Write) message.Vote {
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
 	if !found {
 		// A member that fell further behind with each write would have to compare it with every source.
 		if membership.Writable {
-			v.storeWrite(membership, write)
+			v.storeWrite(membership, request, write)
 		}
 		return message.Vote{}
 	}
-	vote := v.storeWrite(membership, write)
+	vote := v.storeWrite(membership, request, write)
 	if joint := membership.Joint; joint != nil && vote.Status == message.VoteSaved {
 		vote.Status, vote.Continuing = message.VoteJointSaved, joint.Continuing
 		for _, r := range write.Records {
@@ -133,12 +134,13 @@ func (v *Replica) voteOnWrite(write *message.Write) message.Vote {
 	return vote
 }
 
-func (v *Replica) storeWrite(membership Membership, write *message.Write) message.Vote {
+func (v *Replica) storeWrite(membership Membership, request *rpc.Request, write *message.Write) message.Vote {
 	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records), IsPartial: membership.IsPartial}
 	if vote.Status != message.VoteSaved {
 		return vote
 	}
 	change := v.planChange(write)
+	change.sender = writedebt.NewAccount(membership.Config, request.From, request.Address)
 	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}
@@ -160,6 +162,7 @@ func (v *Replica) checkRecords(membership Membership, records []*record.Record) 
 
 // change is the part of a write that the store lacks.
 type change struct {
+	sender      writedebt.Account
 	records     []*record.Record
 	newKeyCount int
 	// growth is the number of bytes that records add. A new key counts for at least recordCost.
@@ -206,6 +209,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 		return message.VoteFull, 0
 	}
 	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
+	bits = max(bits, computeDebtWorkBits(membership.Debts.GetPressure(planned.sender), planned))
 	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
 		return message.VoteNeedsWork, bits
 	}
@@ -221,6 +225,7 @@ func (v *Replica) applyChange(membership Membership, planned change) message.Vot
 		}
 		v.scheduleNotifications(r)
 	}
+	membership.Debts.AddRecords(planned.sender, planned.records)
 	v.quota.charge(v.env.Now(), membership.Config.Prefix, planned.records)
 	v.quota.chargeKeys(v.env.Now(), v.store, membership.Config.Prefix, planned.newKeyCount)
 	return message.VoteSaved

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
@@ -100,4 +101,61 @@ func TestCopySparesTheMonitorsOfMembersBehindNAT(t *testing.T) {
 	g.WaitUntil(func() bool { return isDone })
 	learner.RequireHolds(records...)
 	require.Less(t, countSuppliedRecords(sources[:ring.MaxMonitors]), len(records)/10)
+}
+
+// measureCopyOnBusyCore returns the duration of a copy to a learner whose core has a load of busyShare besides.
+func measureCopyOnBusyCore(t *testing.T, busyShare float64, isBackground bool) time.Duration {
+	const period = 10 * time.Millisecond
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 100)
+	sources, learner := g.AddPeers(16, records...), g.AddPeer()
+	core, neighbour := g.AddCore(), g.AddHost("neighbour", virtual.MakeAddress(100))
+	core.SetCosts(virtual.Costs{Send: time.Duration(busyShare * float64(period))})
+	learner.Env.(*virtual.Host).SetCore(core)
+	neighbour.SetCore(core)
+	learner.Env.GetProcessorUtilization()
+	var chargeCore func()
+	chargeCore = func() {
+		neighbour.After(period, chargeCore)
+		neighbour.ChargeSend()
+	}
+	chargeCore()
+	g.RunFor(10 * time.Second)
+	config, isDone, startCopy := syncgroup.BuildConfig(sources...), false, learner.Copy
+	if isBackground {
+		startCopy = learner.CopyInBackground
+	}
+	startCopy(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
+	duration := g.WaitUntil(func() bool { return isDone })
+	learner.RequireHolds(records...)
+	return duration
+}
+
+func TestOnlyABackgroundCopyYieldsToABusyProcessor(t *testing.T) {
+	slowtest.Skip(t)
+	require.Less(t, measureCopyOnBusyCore(t, 0.1, true), 5*time.Second)
+	require.Less(t, measureCopyOnBusyCore(t, 0.9, false), 5*time.Second)
+	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.9, true).Seconds(), 5, "seconds at the lowest rate")
+}
+
+// refusingAdmission is that of a source whose processor is busy.
+type refusingAdmission struct{ rpc.Admission }
+
+func (refusingAdmission) Admit(work overload.Work) bool { return work.Class != overload.ClassLearner }
+
+func TestBusySourcesServeACopyOnceAMemberNeedsIt(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 500, 1, 0)
+	sources, learner := g.AddPeers(8, records...), g.AddPeer()
+	for _, source := range sources {
+		source.Transport.SetHandler(func(request *rpc.Request) {
+			request.Admission = refusingAdmission{}
+			source.Mux.Dispatch(request)
+		})
+	}
+	config, isDone := syncgroup.BuildConfig(sources...), false
+	learner.CopyInBackground(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
+	g.RunFor(time.Minute)
+	require.Zero(t, learner.CountRecords())
+	require.Less(t, runCopy(g, learner, sources), 5*time.Second)
+	require.True(t, isDone)
+	learner.RequireHolds(records...)
 }

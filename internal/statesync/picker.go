@@ -25,7 +25,9 @@ type Picker struct {
 	resetCount int
 	// responsive are the members that have given a valid reply.
 	responsive ring.Slots
-	window     window
+	// fast are the members whose latest reply came so soon that they get requests of twice the size.
+	fast   ring.Slots
+	window window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
 	// sparesMonitors prefers the other members. If most are behind NAT, the monitors carry all their traffic.
@@ -76,6 +78,13 @@ func (p *Picker) MarkFailed(slot int) {
 }
 
 func (p *Picker) markResponsive(slot int) { p.responsive = p.responsive.With(slot) }
+
+func (p *Picker) rateSpeed(slot int, isFast bool) {
+	p.fast = p.fast.Without(slot)
+	if isFast {
+		p.fast = p.fast.With(slot)
+	}
+}
 
 func (p *Picker) hasDirectPath(slot int) bool {
 	member := p.Config.Members[slot]

@@ -25,6 +25,7 @@ import (
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/writedebt"
 )
 
 // Errors of a transfer, besides those of package rpc and package store.
@@ -87,9 +88,12 @@ type Options struct {
 // Service runs the local transfers and answers those of other peers.
 type Service struct {
 	Options
+	// Debts holds what the sessions of a Repairer have charged to the senders of writes.
+	Debts      *writedebt.Ledger
 	published  map[message.CheckpointRoot]*publication
 	copies     map[keyspace.Prefix]*rangeCopy
 	summarizer *Summarizer
+	throttle   throttle
 	// replyBudgets holds the bucket of replyRate for each source.
 	replyBudgets *lru.Cache[netip.Prefix, ratelimit.Bucket]
 }
@@ -97,7 +101,8 @@ type Service struct {
 // New returns a Service and registers its handlers.
 func New(options Options) *Service {
 	s := &Service{
-		Options: options, published: map[message.CheckpointRoot]*publication{}, copies: map[keyspace.Prefix]*rangeCopy{}, summarizer: NewSummarizer(),
+		Options: options, Debts: writedebt.NewLedger(options.Env), throttle: throttle{env: options.Env},
+		published: map[message.CheckpointRoot]*publication{}, copies: map[keyspace.Prefix]*rangeCopy{}, summarizer: NewSummarizer(),
 		replyBudgets: lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets),
 	}
 	rpc.Handle(s.Mux, s.handleSummaryRequest)

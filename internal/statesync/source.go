@@ -195,9 +195,13 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 	if !s.admitReply(request) {
 		return
 	}
+	if m.Yields && !request.Admit(overload.Work{Class: overload.ClassLearner, IgnoresUplink: true}) {
+		request.Reply(&message.Busy{})
+		return
+	}
 	var batch message.RecordBatch
 	for index, key := range m.Keys {
-		if isFull(batch) {
+		if isFull(batch, len(m.Keys)) {
 			break
 		}
 		// The index decides, so that a record that is left out costs no disk read.
@@ -217,6 +221,7 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 	}
 }
 
-func isFull(batch message.RecordBatch) bool {
-	return message.CountValueBytes(batch.Records) >= fullReplySize
+// isFull reports whether batch ends the reply to a request for keyCount keys.
+func isFull(batch message.RecordBatch, keyCount int) bool {
+	return message.CountValueBytes(batch.Records) >= fullReplySize*max(keyCount, message.MaxKeyCount)/message.MaxKeyCount
 }

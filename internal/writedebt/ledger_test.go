@@ -1,0 +1,105 @@
+package writedebt_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/testnet/testseed"
+	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/writedebt"
+)
+
+var config = &ring.Config{Members: []ring.Member{{ID: identity.ID{1}}, {ID: identity.ID{2}}}}
+
+type fixture struct {
+	*virtual.Network
+	*writedebt.Ledger
+	sender   writedebt.Account
+	sequence uint64
+}
+
+func newFixture(t *testing.T) *fixture {
+	network := virtual.New(testseed.Get(t, 1))
+	ledger := writedebt.NewLedger(network.AddHost("member", virtual.MakeAddress(1)))
+	return &fixture{Network: network, Ledger: ledger, sender: writedebt.NewAccount(config, identity.ID{1}, netip.AddrPort{})}
+}
+
+func (f *fixture) addRecords(recordCount int, role record.Role) {
+	for range recordCount {
+		f.sequence++
+		f.AddRecords(f.sender, []*record.Record{{Role: role, Sequence: f.sequence, Value: make([]byte, 1000)}})
+	}
+}
+
+// runSession adds recordCount records, of which the next partner lacks missingShare. It returns the sender's pressure.
+func (f *fixture) runSession(recordCount int, missingShare float64) float64 {
+	f.addRecords(recordCount, record.RoleRecord)
+	f.RunFor(30 * time.Second)
+	f.Settle(config.Prefix, f.Now(), func(message.EntrySummary) bool { return f.Random().Float64() < missingShare })
+	return f.GetPressure(f.sender)
+}
+
+func TestOnlyASenderThatOmitsManyMembersPays(t *testing.T) {
+	for _, recordCount := range []int{8, 24, 1000} {
+		for missingShare, paysWork := range map[float64]bool{0: false, 0.08: false, 0.3: true, 0.7: true} {
+			f, maxPressure := newFixture(t), 0.0
+			for range 100 {
+				maxPressure = max(maxPressure, f.runSession(recordCount, missingShare))
+			}
+			assert.Equal(t, paysWork, maxPressure > 0, "%d records for each session, missing share %v", recordCount, missingShare)
+			assert.Zero(t, f.GetPressure(writedebt.NewAccount(config, identity.ID{2}, netip.AddrPort{})))
+		}
+	}
+}
+
+func TestLyingPartnersRarelyPutABusySenderIntoDebt(t *testing.T) {
+	const sessionCount, liarShare = 2000, 4.0 / 64
+	f, chargedCount := newFixture(t), 0
+	for range sessionCount {
+		missingShare := 0.0
+		if f.Random().Float64() < liarShare {
+			missingShare = 1
+		}
+		if f.runSession(100, missingShare) > 0 {
+			chargedCount++
+		}
+	}
+	require.Less(t, chargedCount, sessionCount/50)
+}
+
+func TestDebtEndsWithoutFurtherWrites(t *testing.T) {
+	f := newFixture(t)
+	for range 20 {
+		f.runSession(100, 1)
+	}
+	require.InDelta(t, 1, f.GetPressure(f.sender), 0)
+	for range 24 {
+		f.runSession(0, 0)
+	}
+	require.Zero(t, f.GetPressure(f.sender))
+}
+
+func TestPromisesAndWritesInFlightAreNotCharged(t *testing.T) {
+	f := newFixture(t)
+	f.addRecords(100, record.RolePromise)
+	f.RunFor(time.Minute)
+	f.addRecords(100, record.RoleRecord)
+	f.Settle(config.Prefix, f.Now()+time.Second, func(entry message.EntrySummary) bool {
+		require.Fail(t, "the entry was checked", "sequence %d", entry.Version.Sequence)
+		return true
+	})
+}
+
+func TestNewIdentityAtTheSameAddressKeepsItsDebt(t *testing.T) {
+	first, second := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.1:2")
+	require.Equal(t, writedebt.NewAccount(config, identity.ID{3}, first), writedebt.NewAccount(config, identity.ID{4}, second))
+	require.NotEqual(t, writedebt.NewAccount(config, identity.ID{1}, first), writedebt.NewAccount(config, identity.ID{4}, first))
+}
