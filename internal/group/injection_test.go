@@ -65,8 +65,8 @@ func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T)
 		return float64(storedCount) / float64(writeCount*recipientCount)
 	}
 	require.InDelta(t, 1, writeFor(members[0], 5*time.Minute, config.Size()), 0, "complete writes")
-	writeFor(members[0], 5*time.Minute, config.Size()/2)
-	require.Less(t, writeFor(members[0], 2*time.Minute, config.Size()/2), 0.2, "partial writes")
+	writeFor(members[0], 5*time.Minute, config.Size()/4)
+	require.Less(t, writeFor(members[0], 10*time.Minute, config.Size()/4), 0.1, "partial writes")
 	require.InDelta(t, 1, writeFor(members[1], time.Minute, config.Size()), 0, "writes of another member")
 	n.ServeFor(time.Minute)
 }

@@ -1,20 +1,25 @@
 package statesync_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
 
-// runRepairRounds gives each member roundCount sessions.
+// runRepairRounds gives each member roundCount sessions. Members store every write that they receive.
 func runRepairRounds(g *syncgroup.Group, repair statesync.Repair, roundCount int) {
 	repair.Config = syncgroup.BuildConfig(g.Peers...)
 	repairers := make([]statesync.Repairer, len(g.Peers))
+	for _, member := range g.Peers {
+		rpc.Handle(member.Mux, func(_ *rpc.Request, write *message.Write) { syncgroup.PutRecords(peers{member}, write.Records...) })
+	}
 	for range roundCount {
 		for index, member := range g.Peers {
 			repairers[index].Start(member.Service, repair)
@@ -23,11 +28,12 @@ func runRepairRounds(g *syncgroup.Group, repair statesync.Repair, roundCount int
 	}
 }
 
-func TestRepairCompletesWritesThatReachedHalfOfTheMembers(t *testing.T) {
+func TestRepairCompletesWritesThatReachedOneMember(t *testing.T) {
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 32, 1, 100)
-	g.AddPeers(8, records[:16]...)
-	g.AddPeers(8, records[16:]...)
-	runRepairRounds(g, statesync.Repair{MayFetch: true}, 20)
+	for pair := range slices.Chunk(records, 2) {
+		g.AddPeer(pair...)
+	}
+	runRepairRounds(g, statesync.Repair{MayFetch: true, MayPush: true}, 12)
 	for _, member := range g.Peers {
 		member.RequireHolds(records...)
 	}
