@@ -9,10 +9,16 @@
  * The loader opens the range WAIT after the last supervisor has stored the reset. A supervisor can lose its store at
  * any time, and then grants nothing until it has relearned the list.
  *
+ * With CHANGING_LIST, the operator adds and removes the second supervisor at any time. An added one starts with an
+ * empty store. Members accept the grants of any that has ever been listed. The loader waits for those that the first
+ * supervisor lists as it stores the reset.
+ *
  * Assumed, and each dropped by a variant whose name starts with WITHOUT:
  *  - The members are gone: no request that is sent during the wait is granted by f + 1 members.
  *  - A paused member has a clock that goes on.
  *  - A supervisor that relearns is reached by a process, or has a network file, with every reset that was published.
+ *  - A supervisor that the operator removes is stopped.
+ *  - The first supervisor, or the operator's network file, lists an added one by the time that has relearned.
  *
  * Checked: once the range is open, no quorum of the old group acknowledges a write.
  */
@@ -34,7 +40,7 @@
 #ifdef WEAK_ONE_SUPERVISOR
 #define is_published has_stored[0]
 #else
-#define is_published (has_stored[0] && has_stored[1])
+#define is_published (has_stored[0] && (has_stored[1] || !is_awaited))
 #endif
 
 mtype = { publishing, waiting, open };
@@ -43,6 +49,9 @@ byte waited;
 
 /* has_reset is what a supervisor holds now, and has_stored what it has told the loader. */
 bool has_reset[2], has_stored[2], is_relearning[2];
+
+/* These describe the second supervisor. is_awaited is what the loader believes. */
+bool is_listed = true, is_running = true, is_awaited = true;
 
 /* lease and request_lease are the remaining times of the lease and of the one that the pending request would give. */
 byte lease[HONEST_COUNT], request_lease[HONEST_COUNT];
@@ -80,7 +89,7 @@ inline end_request() {
 active [HONEST_COUNT] proctype run_member() {
 end:	do
 	:: d_step { end_request(); is_pending[_pid] = true; request_lease[_pid] = LEASE; was_sent_in_wait[_pid] = (phase == waiting) }
-	:: d_step { is_pending[_pid] && (!is_relearning[0] && is_usable(has_reset[0]) || !is_relearning[1] && is_usable(has_reset[1])) ->
+	:: d_step { is_pending[_pid] && (!is_relearning[0] && is_usable(has_reset[0]) || is_running && !is_relearning[1] && is_usable(has_reset[1])) ->
 		has_supervisor_grant[_pid] = true }
 	:: d_step { is_pending[_pid] && (grants((_pid + 1) % HONEST_COUNT) || grants((_pid + 2) % HONEST_COUNT)) ->
 		has_member_grant[_pid] = true }
@@ -106,7 +115,23 @@ end:	do
 active [2] proctype run_supervisor() {
 #define self (_pid - HONEST_COUNT)
 end:	do
-	:: d_step { has_reset[self] = true; has_stored[self] = true }
+	:: d_step { self == 0 || is_running -> has_reset[self] = true; has_stored[self] = true;
+#if defined(CHANGING_LIST) && !defined(WITHOUT_NEWEST_LIST)
+		is_awaited = (self == 0 && phase == publishing -> is_listed : is_awaited)
+#endif
+	}
+#ifdef CHANGING_LIST
+	:: d_step { self == 1 && is_listed -> is_listed = false; is_awaited = false;
+#ifndef WITHOUT_STOPPED_SUPERVISOR
+		is_running = false
+#endif
+	}
+	:: d_step { self == 1 && !is_listed -> is_listed = true; is_running = true; has_reset[1] = false;
+#ifndef WEAK_ADDED_SUPERVISOR_GRANTS
+		is_relearning[1] = true
+#endif
+	}
+#endif
 	:: d_step { has_reset[self] = false;
 #ifndef WEAK_NO_RELEARNING
 		is_relearning[self] = true

@@ -70,15 +70,12 @@ func (e NetworkEditor) AddRootKey() error {
 	return e.save(file)
 }
 
-// UpdateHosts sets the supervisor's address unless that is empty, and the bootstrap list unless that
+// UpdateHosts sets the first supervisor's address unless that is empty, and the bootstrap list unless that
 // is nil. It also signs the changes that were made with a text editor.
 func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string) error {
-	file, err := e.openWithKeys()
+	file, err := e.openWithRootKey()
 	if err != nil {
 		return err
-	}
-	if file.Root == nil {
-		return fmt.Errorf("%w in %s", ErrNoRootKey, e.NetworkFile)
 	}
 	if file.Supervisor.Address = cmp.Or(supervisorAddress, file.Supervisor.Address); bootstrap != nil {
 		file.Bootstrap = bootstrap
@@ -91,6 +88,9 @@ func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string)
 func (e NetworkEditor) PrepareKey() error {
 	file, pending, err := e.openReplacement()
 	if err != nil {
+		return err
+	}
+	if err := e.checkFirstSupervisor(file); err != nil {
 		return err
 	}
 	s, next := &file.Supervisor, keyfile.Generate()
@@ -114,6 +114,9 @@ func (e NetworkEditor) ActivateKey() error {
 	if err != nil {
 		return err
 	}
+	if err := e.checkFirstSupervisor(file); err != nil {
+		return err
+	}
 	next, err := keyfile.Load(filepath.Join(e.DataDirectory, nextKeyFileName))
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotPrepared, err)
@@ -129,7 +132,7 @@ func (e NetworkEditor) ActivateKey() error {
 	return e.installKey(next)
 }
 
-// RetireKeys is the last step of a key replacement. It revokes all keys but the current one. It fails while a
+// RetireKeys is the last step of a key replacement. It revokes all keys but the current ones. It fails while a
 // prepared key awaits ActivateKey, because the key to be replaced would stay in use.
 func (e NetworkEditor) RetireKeys() error {
 	file, pending, err := e.openReplacement()
@@ -145,7 +148,7 @@ func (e NetworkEditor) RetireKeys() error {
 
 func isKeyListed(file *netfile.File, key *identity.Key) bool {
 	isSame := func(listed string) bool { return strings.EqualFold(listed, key.ID().String()) }
-	return isSame(file.Supervisor.Key) || slices.ContainsFunc(file.Supervisor.PreviousKeys, isSame)
+	return findSupervisor(file, key.ID().String()) >= 0 || slices.ContainsFunc(file.Supervisor.PreviousKeys, isSame)
 }
 
 // openWithKeys is open, and fails unless the file lists the key in DataDirectory, if there is one. Otherwise a step would
@@ -163,6 +166,24 @@ func (e *NetworkEditor) openWithKeys() (*netfile.File, error) {
 		return nil, fmt.Errorf("%s holds key %s, which %s does not list: use the current file and data directory of one network, or move an obsolete key away", path, current.ID(), e.NetworkFile)
 	}
 	return file, nil
+}
+
+// openWithRootKey is openWithKeys for a file that has a root key.
+func (e *NetworkEditor) openWithRootKey() (*netfile.File, error) {
+	file, err := e.openWithKeys()
+	if err == nil && file.Root == nil {
+		return nil, fmt.Errorf("%w in %s", ErrNoRootKey, e.NetworkFile)
+	}
+	return file, err
+}
+
+// checkFirstSupervisor fails if DataDirectory is that of another supervisor, whose key a replacement would overwrite.
+func (e *NetworkEditor) checkFirstSupervisor(file *netfile.File) error {
+	current, err := keyfile.Load(filepath.Join(e.DataDirectory, daemon.SupervisorKeyFileName))
+	if err == nil && findSupervisor(file, current.ID().String()) > 0 {
+		return fmt.Errorf("%s is not the directory of the first supervisor: remove this supervisor, and add it with a new key", e.DataDirectory)
+	}
+	return nil
 }
 
 // openReplacement is openWithKeys, and also returns the key that awaits ActivateKey, or nil. It completes an ActivateKey

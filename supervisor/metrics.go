@@ -20,6 +20,13 @@ func (s *Supervisor) collectMetrics(samples httpapi.Samples) {
 	}
 	admission := status.Admission
 	samples.AddFlag("supervisor_running", "Whether the supervisor signs candidate lists.", status.State == coordinator.StateRunning)
+	stateCounts := map[string]float64{coordinator.StateRunning: 0, coordinator.StateDown: 0}
+	for _, listed := range status.Supervisors {
+		stateCounts[listed.State]++
+	}
+	for state, count := range stateCounts {
+		samples.AddGauge("supervisors", "Supervisors of the network, by their state as this one sees it.", count, httpapi.Labels{"state": state})
+	}
 	samples.AddFlag("storage_failing", "Whether writes to the disk fail.", status.StorageError != "")
 	samples.AddGauge("registered_peers", "Registered peers that answer.", float64(admission.PeerCount), nil)
 	samples.AddGauge("registered_addresses", "Distinct addresses in the registry.", float64(admission.AddressCount), nil)
@@ -49,8 +56,8 @@ func collectRangeMetrics(samples httpapi.Samples, status Status) {
 			recordCount, reportingCount = recordCount+float64(*group.RecordCount), reportingCount+1
 		}
 	}
-	if rangeCount := float64(len(status.Groups) + len(status.Gaps)); reportingCount > rangeCount/2 {
-		samples.AddGauge("ring_records", "Records in the network, extrapolated from the groups that have reported.", recordCount*rangeCount/reportingCount, nil)
+	if reportingCount > float64(len(status.Groups)+len(status.Gaps))/2 {
+		samples.AddGauge("ring_records", "Records in the network, extrapolated from the groups that have reported.", recordCount*float64(status.GroupCount+len(status.Gaps))/reportingCount, nil)
 	}
 	samples.AddGauge("ring_gaps", "Ranges without a known configuration.", float64(len(status.Gaps)), nil)
 	samples.AddGauge("late_lists", "Groups whose next candidate list is overdue by a list interval.", float64(status.LateListCount), nil)

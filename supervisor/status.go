@@ -15,8 +15,11 @@ type Status struct {
 	NetworkID string `json:"network_id"`
 	// NetworkRevision is the newest known revision of the network file, or zero without a root key.
 	NetworkRevision uint64 `json:"network_revision"`
-	// State is "awaiting_genesis", "refilling" (after a restart) or "running".
+	// State is "awaiting_genesis", "refilling" (after a restart), "running", "standby" (unable to sign, beside other
+	// supervisors) or "removed".
 	State string `json:"state"`
+	// Supervisors are in the order of the network file.
+	Supervisors []ListedSupervisor `json:"supervisors"`
 	// Health is the worst Group.Health, with a gap as "unknown". Summary is one sentence about all ranges.
 	Health  string `json:"health"`
 	Summary string `json:"summary"`
@@ -28,8 +31,9 @@ type Status struct {
 	LateListCount int `json:"late_list_count"`
 	// OldKeyGroupCount is the number of groups that may still depend on a previous supervisor key.
 	OldKeyGroupCount int `json:"old_key_group_count"`
-	// Groups are in key order.
-	Groups []Group `json:"groups"`
+	// Groups are in key order. If the ring has over 1,024, each of several supervisors lists only its own of the GroupCount.
+	Groups     []Group `json:"groups"`
+	GroupCount int     `json:"group_count"`
 	// Gaps are the prefixes without a known configuration.
 	Gaps      []string  `json:"gaps"`
 	Admission Admission `json:"admission"`
@@ -38,6 +42,17 @@ type Status struct {
 	CountersignatureCount uint64 `json:"countersignature_count"`
 	// StorageError is set while writes to the disk fail.
 	StorageError string `json:"storage_error,omitzero"`
+}
+
+// ListedSupervisor describes one supervisor of the network.
+type ListedSupervisor struct {
+	Key     string `json:"key"`
+	Address string `json:"address"`
+	// State is as in Status, or "down" for another supervisor that does not answer.
+	State   string `json:"state"`
+	IsLocal bool   `json:"local"`
+	// GroupCount is the number of groups whose candidate lists it signs.
+	GroupCount int `json:"group_count"`
 }
 
 // Group describes the newest known configuration of one range. A nil field is unknown, as after a restart.
@@ -117,13 +132,17 @@ func (s *Supervisor) Status() (status Status, err error) {
 
 func describeStatus(local coordinator.Status) Status {
 	status := Status{
-		Role: "supervisor", NetworkRevision: local.NetworkRevision, State: local.State, Groups: []Group{}, Gaps: []string{},
+		Role: "supervisor", NetworkRevision: local.NetworkRevision, State: local.State, GroupCount: local.GroupCount, Groups: []Group{}, Gaps: []string{},
 		ListCount: local.Counters.Lists, CountersignatureCount: local.Counters.Countersignatures, ClockOffsetSeconds: local.ClockOffsetSeconds,
 		Admission: Admission{
 			PeerCount: local.PeerCount, Builds: []Build{}, EntryCount: local.EntryCount, AddressCount: local.AddressCount,
 			Demand: local.Demand, Work: local.Work, RegistrationCount: local.Counters.Registrations,
 			RefusalCount: local.Counters.RefusedRegistrations, FailedChallengeCount: local.Counters.FailedChallenges,
 		},
+	}
+	for _, listed := range local.Supervisors {
+		described := ListedSupervisor{listed.ID.String(), listed.Address.String(), listed.State, listed.IsLocal, listed.GroupCount}
+		status.Supervisors = append(status.Supervisors, described)
 	}
 	for _, count := range local.Builds {
 		status.Admission.Builds = append(status.Admission.Builds, Build{count.Build.Version, count.Build.Capabilities.ListNames(), count.PeerCount})

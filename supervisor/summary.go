@@ -36,6 +36,9 @@ func summarizeHealth(status Status) (worstHealth, summary string) {
 		return coordinator.HealthUnknown, "The ring does not exist yet: start more peers."
 	}
 	counts := countRanges(status)
+	if len(status.Groups)+len(status.Gaps) == 0 {
+		return coordinator.HealthUnknown, "Other supervisors probe all ranges."
+	}
 	var parts []string
 	for _, health := range healthsBySeverity {
 		if counts[health] > 0 {
@@ -53,6 +56,17 @@ func listWarnings(status Status) []string {
 	}
 	if offset := status.ClockOffsetSeconds; offset != nil && math.Abs(*offset) > maxClockOffsetSeconds {
 		warnings = append(warnings, fmt.Sprintf("The supervisor's clock differs from the peers' by %+.0f s. Correct it.", *offset))
+	}
+	for _, listed := range status.Supervisors {
+		if listed.State == coordinator.StateDown {
+			warnings = append(warnings, fmt.Sprintf("The supervisor at %s does not answer. Restart it, or remove it from the network file.", listed.Address))
+		}
+	}
+	switch status.State {
+	case coordinator.StateStandby:
+		warnings = append(warnings, "This supervisor signs no lists, because it reaches too few peers or supervisors, or its disk hangs.")
+	case coordinator.StateRemoved:
+		warnings = append(warnings, "The newest network file does not list this supervisor's key. Stop it, or restart it with its new key.")
 	}
 	if status.LateListCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("Candidate lists are late for %d of %d groups. Check that peers register.", status.LateListCount, len(status.Groups)))

@@ -35,6 +35,8 @@ var (
 	ErrArbiterUnavailable = coordinator.ErrArbiterUnavailable
 	// ErrNoOrderer means that the party which may order the recovery has lost its state, so the range needs a reset.
 	ErrNoOrderer = coordinator.ErrNoOrderer
+	// ErrOtherSupervisor means that another supervisor orders the recoveries of the range.
+	ErrOtherSupervisor = coordinator.ErrOtherSupervisor
 	// ErrPromiseCount means that a number of promises is outside the limits for the group.
 	ErrPromiseCount = coordinator.ErrPromiseCount
 )

@@ -9,9 +9,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 	"github.com/stretchr/testify/assert"
@@ -128,4 +130,37 @@ func TestLocalNetworkIsResetWithTheRootKeyInItsSupervisorDirectory(t *testing.T)
 	assert.Contains(t, output, "no saved write is lost")
 	body, _ := callAPI(t, processes[2], http.MethodGet, "/v1/records/"+address, "")
 	assert.Equal(t, "hello", body)
+}
+
+func TestSupervisorsAreAddedAndRemovedInARunningNetwork(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	directory := t.TempDir()
+	processes := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4", "--supervisors", "3")
+	first, second, peer := processes[0], processes[1], processes[3]
+	networkFlags := []string{"--network", filepath.Join(directory, localnet.NetworkFileName)}
+	runPollen := func(arguments ...string) string {
+		output, err := exec.CommandContext(t.Context(), first.Command[0], append(arguments, networkFlags...)...).CombinedOutput()
+		require.NoError(t, err, string(output))
+		return strings.TrimSpace(string(output))
+	}
+	waitForStatus := func(pattern string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			assert.Regexp(t, pattern, runPollen("ring", "status", "--data-dir", second.DataDirectory))
+		}, time.Minute, 200*time.Millisecond)
+	}
+	waitForStatus(`(Supervisor +\S+: running.*\n){3}`)
+	require.NoError(t, (&process.Process{Pid: int32(first.PID)}).Kill())
+	waitForStatus(`The supervisor at \S+ does not answer`)
+
+	// The new supervisor takes the address of the first, which is free now.
+	address, newDirectory := first.Command[slices.Index(first.Command, "--listen")+1], filepath.Join(directory, "added")
+	runPollen("network", "remove-supervisor", address, "--data-dir", first.DataDirectory)
+	key := runPollen("network", "create-supervisor-key", "--data-dir", newDirectory)
+	runPollen("network", "add-supervisor", address, key, "--data-dir", first.DataDirectory)
+	added := exec.CommandContext(t.Context(), first.Command[0], append([]string{"supervisor", "--data-dir", newDirectory}, networkFlags...)...)
+	require.NoError(t, added.Start())
+	t.Cleanup(func() { _ = added.Wait() })
+	waitForStatus(`(Supervisor +\S+: running.*\n){2}Supervisor +` + address + `: running`)
+	saveGreeting(t, peer)
 }

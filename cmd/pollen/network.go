@@ -14,12 +14,15 @@ import (
 )
 
 type networkCommand struct {
-	Init         networkInitCommand   `cmd:"" help:"Create the root key, the supervisor's key and the public network file."`
-	Update       networkUpdateCommand `cmd:"" help:"Sign a new supervisor address or bootstrap list, which then spreads through the network."`
-	AddRootKey   addRootKeyCommand    `cmd:"" help:"Give a root key to a network that was created without one."`
-	ReplaceKey   replaceKeyCommand    `cmd:"" help:"Replace the supervisor's key in three steps."`
-	ConfirmNew   confirmNewCommand    `cmd:"" hidden:""`
-	AcceptBackup acceptBackupCommand  `cmd:"" hidden:""`
+	Init                networkInitCommand         `cmd:"" help:"Create the root key, the supervisor's key and the public network file."`
+	Update              networkUpdateCommand       `cmd:"" help:"Sign a new supervisor address or bootstrap list, which then spreads through the network."`
+	CreateSupervisorKey createSupervisorKeyCommand `cmd:"" help:"Create the data directory of a further supervisor, and print its public key."`
+	AddSupervisor       addSupervisorCommand       `cmd:"" help:"List a further supervisor, which then shares the work."`
+	RemoveSupervisor    removeSupervisorCommand    `cmd:"" help:"Remove a supervisor that is stopped for good."`
+	AddRootKey          addRootKeyCommand          `cmd:"" help:"Give a root key to a network that was created without one."`
+	ReplaceKey          replaceKeyCommand          `cmd:"" help:"Replace the supervisor's key in three steps."`
+	ConfirmNew          confirmNewCommand          `cmd:"" hidden:""`
+	AcceptBackup        acceptBackupCommand        `cmd:"" hidden:""`
 }
 
 type networkInitCommand struct {

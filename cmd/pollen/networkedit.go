@@ -55,6 +55,46 @@ func (c *networkUpdateCommand) Run() error {
 	return c.editNetwork(func(e supervisor.NetworkEditor) error { return e.UpdateHosts(c.Address, bootstrap) }, publishStep)
 }
 
+type createSupervisorKeyCommand struct {
+	directoryFlags
+}
+
+func (c *createSupervisorKeyCommand) Run() error {
+	_, directory, err := c.locate(supervisorRole)
+	if err != nil {
+		return err
+	}
+	key, err := supervisor.CreateKey(directory)
+	if err == nil {
+		_, err = fmt.Println(key)
+	}
+	return err
+}
+
+type addSupervisorCommand struct {
+	editFlags
+
+	Address string `arg:"" help:"The HOST:PORT at which peers reach it."`
+	Key     string `arg:"" help:"Its public key, from \"pollen network create-supervisor-key\"."`
+}
+
+func (c *addSupervisorCommand) Run() error {
+	add := func(e supervisor.NetworkEditor) error { return e.AddSupervisor(c.Address, c.Key) }
+	return c.editNetwork(add, "Take a backup, and start the new supervisor with the new file. It spreads the change.")
+}
+
+type removeSupervisorCommand struct {
+	editFlags
+
+	Supervisor string `arg:"" help:"Its address or key, as in the network file."`
+}
+
+func (c *removeSupervisorCommand) Run() error {
+	const nextStep = `Keep that supervisor stopped. Take a backup, and restart one of the others with the new file. ` +
+		`Once no "pollen ring status" warns of the old key, run "pollen network replace-key retire".`
+	return c.editNetwork(func(e supervisor.NetworkEditor) error { return e.RemoveSupervisor(c.Supervisor) }, nextStep)
+}
+
 type replaceKeyCommand struct {
 	editFlags
 

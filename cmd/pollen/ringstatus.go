@@ -10,7 +10,12 @@ import (
 // formatSupervisorStatus puts the causes and the summary last, where a long table does not scroll them away.
 func formatSupervisorStatus(status supervisor.Status) string {
 	header := fmt.Sprintf("Network\t%s\nState\t%s\nPeers\t%d at %d addresses\nGroups\t%d\n",
-		status.NetworkID, status.State, status.Admission.PeerCount, status.Admission.AddressCount, len(status.Groups))
+		status.NetworkID, status.State, status.Admission.PeerCount, status.Admission.AddressCount, status.GroupCount)
+	for _, listed := range status.Supervisors {
+		if len(status.Supervisors) > 1 {
+			header += fmt.Sprintf("Supervisor\t%s: %s, signs for %d groups\n", listed.Address, listed.State, listed.GroupCount)
+		}
+	}
 	for _, build := range status.Admission.Builds {
 		header += fmt.Sprintf("Version\t%s: %d peers\n", strings.Join(append([]string{build.Version}, build.Capabilities...), " +"), build.PeerCount)
 	}

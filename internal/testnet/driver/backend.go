@@ -84,13 +84,17 @@ type Listener interface {
 // Setup holds what all processes of a run share.
 type Setup struct {
 	// Scenario includes the effective seed and peer count.
-	Scenario       *scenario.Scenario
-	Network        *ring.Network
-	SupervisorSeed identity.Seed
+	Scenario *scenario.Scenario
+	Network  *ring.Network
 	// TargetKeys are the keys whose groups the colluders attack.
 	TargetKeys []keyspace.Key
 	// Shard is this machine's part of the network.
 	Shard shard.Shard
+}
+
+// DeriveSupervisorKey returns the key of the supervisor with index.
+func (s *Setup) DeriveSupervisorKey(index int) *identity.Key {
+	return identity.NewKey(deriveSeed("supervisor", s.Scenario.Seed, uint64(index)))
 }
 
 // NewTopology returns the topology of the run. Regions are indexed in the order of their names.
@@ -120,7 +124,7 @@ func (s *Setup) NewAttackPlan() adversary.Plan {
 // ProcessID names a process and its disk across restarts. IDs are small consecutive numbers.
 type ProcessID int
 
-// SupervisorID is the ProcessID of the supervisor.
+// SupervisorID is the ProcessID of the first supervisor. The others follow the initial peers.
 const SupervisorID ProcessID = 0
 
 // ProcessKind selects the program of a process.
@@ -148,7 +152,9 @@ type ProcessSpec struct {
 	UploadLimit int
 	// HasCPUPriority asks for more than an equal share of a saturated machine. No measured process has it.
 	HasCPUPriority bool
-	// AllowGenesis is set for the first start of the supervisor.
+	// SupervisorIndex is the position of a supervisor in the network file.
+	SupervisorIndex int
+	// AllowGenesis is set for the first start of the first supervisor.
 	AllowGenesis bool
 	// Routes is a Reply.Routes for a client to start with; agent.DecodeRoutes decodes it.
 	Routes []byte

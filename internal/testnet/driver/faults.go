@@ -46,22 +46,21 @@ func (d *driver) scheduleImage(event *scenario.Event, choose func() []*process) 
 }
 
 func (d *driver) prepareSupervisorOutage(event *scenario.Event) func(*scenario.Event) {
-	if d.shard.Index != 0 {
-		return func(*scenario.Event) {}
-	}
-	supervisor, image := d.processes[SupervisorID], 0
-	if event.State == scenario.StateBackup {
-		image = d.scheduleImage(event, func() []*process { return []*process{supervisor} })
+	supervisors, image := d.listSupervisors(event.SupervisorIndex), 0
+	if event.State == scenario.StateBackup && len(supervisors) > 0 {
+		image = d.scheduleImage(event, func() []*process { return supervisors })
 	}
 	return func(*scenario.Event) {
-		d.stopProcess(supervisor, true)
-		switch event.State {
-		case scenario.StateBackup:
-			d.backend.RestoreDisk(SupervisorID, image)
-		case scenario.StateKeyOnly:
-			d.backend.DamageDisk(SupervisorID, DiskErased)
+		for _, supervisor := range supervisors {
+			d.stopProcess(supervisor, true)
+			switch event.State {
+			case scenario.StateBackup:
+				d.backend.RestoreDisk(supervisor.spec.ID, image)
+			case scenario.StateKeyOnly:
+				d.backend.DamageDisk(supervisor.spec.ID, DiskErased)
+			}
+			d.scheduleAt(d.getEnd(event), func() { d.startProcess(supervisor) })
 		}
-		d.scheduleAt(d.getEnd(event), func() { d.startProcess(supervisor) })
 	}
 }
 
@@ -159,7 +158,7 @@ func (d *driver) startSuspend(event *scenario.Event) {
 }
 
 func (d *driver) startSupervisorSuspend(event *scenario.Event) {
-	d.suspendProcesses(event, d.filterProcesses(func(p *process) bool { return p.spec.Kind == KindSupervisor && p.isOnline() }))
+	d.suspendProcesses(event, slices.DeleteFunc(d.listSupervisors(event.SupervisorIndex), func(p *process) bool { return !p.isOnline() }))
 }
 
 func (d *driver) suspendProcesses(event *scenario.Event, processes []*process) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"
@@ -45,7 +44,7 @@ func (d *driver) countBootstrapPeers() int {
 	return max(min(minBootstrapPeers, peerCount/4), peerCount/peersPerBootstrapPeer)
 }
 
-// createPopulation adds the supervisor, which only machine 0 starts, and the initial peers. The
+// createPopulation adds the supervisors, which only machine 0 starts, and the initial peers. The
 // first peers of the workers are the bootstrap peers, and are public.
 func (d *driver) createPopulation() {
 	d.addProcess(ProcessSpec{
@@ -62,20 +61,40 @@ func (d *driver) createPopulation() {
 	for range d.initialColluderCount {
 		d.colluders = append(d.colluders, d.addColluder())
 	}
+	for index := 1; index < d.scenario.Pollen.SupervisorCount && d.shard.Index == 0; index++ {
+		d.addProcess(ProcessSpec{Kind: KindSupervisor, SupervisorIndex: index, Profile: link.Profile{Site: d.allocateSite(""), Role: link.Supervisor}})
+	}
+}
+
+// listSupervisors returns the supervisor with index, or all if that is nil. Only machine 0 has any.
+func (d *driver) listSupervisors(index *int) []*process {
+	return d.filterProcesses(func(p *process) bool {
+		return p.spec.Kind == KindSupervisor && d.shard.Index == 0 && (index == nil || *index == p.spec.SupervisorIndex)
+	})
+}
+
+func (d *driver) getSupervisorContact(index int) ring.Contact {
+	// Of several machines, the first has no peers.
+	site := link.Site{Host: index * d.shard.MachineCount()}
+	if d.shard.Index == 0 {
+		site = d.listSupervisors(&index)[0].spec.Profile.Site
+	}
+	return ring.Contact{ID: d.setup.DeriveSupervisorKey(index).ID(), Address: site.Address(0)}
 }
 
 func (d *driver) buildNetwork() *ring.Network {
 	options := d.scenario.Pollen
 	network := &ring.Network{
-		ID: deriveSeed("network", d.scenario.Seed, 0),
-		Supervisor: ring.Contact{
-			ID: identity.NewKey(d.setup.SupervisorSeed).ID(), Address: link.Site{}.Address(0),
-		},
-		GroupSize: options.GroupSize,
+		ID:         deriveSeed("network", d.scenario.Seed, 0),
+		Supervisor: d.getSupervisorContact(0),
+		GroupSize:  options.GroupSize,
 		Timing: ring.Timing{
 			ListInterval: options.ListInterval, Lease: options.Lease, Probation: options.Probation,
 			ResizeDelay: options.ResizeDelay, Heartbeat: options.Heartbeat,
 		},
+	}
+	for index := 1; index < options.SupervisorCount; index++ {
+		network.ExtraSupervisors = append(network.ExtraSupervisors, d.getSupervisorContact(index))
 	}
 	for index := range d.countBootstrapPeers() {
 		worker := d.shard.SelectWorker(index % d.shard.WorkerCount())
@@ -98,13 +117,16 @@ func (d *driver) buildNetwork() *ring.Network {
 // startNetwork starts the initial processes and calls onReady when the ring is active.
 func (d *driver) startNetwork(onReady func()) {
 	d.logProgress("starting %d peers, %d of them colluders, for %d groups of %d",
-		len(d.processes)-1, d.initialColluderCount, 1<<d.setup.Network.GenesisDepth, d.setup.Network.GroupSize)
+		len(d.processes)-max(1, len(d.listSupervisors(nil))), d.initialColluderCount, 1<<d.setup.Network.GenesisDepth, d.setup.Network.GroupSize)
 	interval := min(startInterval, maxStartDuration/time.Duration(d.scenario.PeerCount()))
 	for _, p := range d.processes {
 		delay := time.Duration(p.number) * interval
 		if p.isColluder() && d.setup.Network.GenesisPeers < d.scenario.PeerCount() {
 			// They have the highest numbers, and genesis does not wait for the last peers.
 			delay /= 2
+		}
+		if p.spec.Kind == KindSupervisor {
+			delay = 0
 		}
 		if p.spec.Kind != KindSupervisor || d.shard.Index == 0 {
 			d.backend.After(delay, func() { d.startProcess(p) })

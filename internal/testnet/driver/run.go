@@ -100,7 +100,7 @@ func newDriver(s *scenario.Scenario, backend Backend, options Options) *driver {
 	d := &driver{
 		scenario: s, backend: backend, progress: options.Progress, shard: options.Shard, phase: history.PhasePreload,
 		random: rand.New(rand.NewChaCha8(deriveSeed("driver", s.Seed, uint64(options.Shard.Index)))), //nolint:gosec // It is not negative.
-		setup:  &Setup{Scenario: s, SupervisorSeed: deriveSeed("supervisor", s.Seed, 0), Shard: options.Shard},
+		setup:  &Setup{Scenario: s, Shard: options.Shard},
 	}
 	d.measured.Counters = report.Counters{Backend: backend.Name(), Messages: map[string]report.Traffic{}, AttackActions: map[string]uint64{}}
 	d.operations, d.loadFactor = map[uint64]*operation{}, 1

@@ -18,11 +18,13 @@ const (
 	registrationDelay = 2 * heartbeat
 )
 
-// productSupervisor is the durable state of the product's supervisor. It samples fairly, so a run
-// with it has no more colluders in all than one group tolerates.
+// productSupervisor is one of the product's supervisors, across its restarts. They sample fairly, so a run
+// with them has no more colluders in all than one group tolerates.
 type productSupervisor struct {
-	key  *identity.Key
-	disk *store.MemoryDisk
+	index int
+	key   *identity.Key
+	host  *virtual.Host
+	disk  *store.MemoryDisk
 	// oldImage is a copy of the disk from after the creation of the ring, or nil.
 	oldImage *store.Snapshot
 	// abandoned is the directory that the latest restore has replaced, or nil.
@@ -32,45 +34,68 @@ type productSupervisor struct {
 	store *store.Store
 }
 
-// createProductRing starts the product's supervisor, and runs without faults until the ring exists.
-func (r *run) createProductRing(key *identity.Key) {
-	r.product = &productSupervisor{key: key, disk: store.NewMemoryDisk(r.control)}
-	r.startProductSupervisor(coordinator.AllowGenesis)
+// addProductSupervisors lists the supervisors in the network file. The first has key.
+func (r *run) addProductSupervisors(key *identity.Key) {
+	r.products = []*productSupervisor{{index: supervisorIndex, key: key, disk: store.NewMemoryDisk(r.control)}}
+	for offset := range r.supervisorCount - 1 {
+		p := &productSupervisor{index: firstExtraSupervisorIndex + offset, key: identity.GenerateKey(r.random), disk: store.NewMemoryDisk(r.control)}
+		r.products = append(r.products, p)
+		r.ring.ExtraSupervisors = append(r.ring.ExtraSupervisors, ring.Contact{ID: p.key.ID(), Address: virtual.MakeAddress(p.index)})
+	}
+}
+
+// createProductRing starts the product's supervisors, and runs without faults until the ring exists.
+func (r *run) createProductRing() {
+	r.startProductSupervisor(r.products[0], coordinator.AllowGenesis)
+	for _, p := range r.products[1:] {
+		r.startProductSupervisor(p, func(*store.Store) {})
+	}
 	r.isCalm = true
 	r.waitUntil(convergenceTimeout, func() bool { return len(r.monitor.ListCurrent()) == 1<<r.genesisDepth })
 	r.isCalm = false
 }
 
-func (r *run) startProductSupervisor(prepare func(*store.Store)) {
-	r.supervisorHost = r.network.AddHost("supervisor", virtual.MakeAddress(supervisorIndex))
-	r.product.disk.SetEnv(r.supervisorHost)
-	opened, err := store.Open(r.product.disk)
+func (r *run) startProductSupervisor(p *productSupervisor, prepare func(*store.Store)) {
+	p.host = r.network.AddHost(fmt.Sprint("supervisor-", slices.Index(r.products, p)), virtual.MakeAddress(p.index))
+	p.disk.SetEnv(p.host)
+	opened, err := store.Open(p.disk)
 	if err != nil {
 		panic(fmt.Sprintf("open the disk of the supervisor: %v", err))
 	}
 	prepare(opened)
 	started, err := coordinator.New(coordinator.Options{
-		Env: r.supervisorHost, Network: r.loadNetworkFile(), OnNetworkUpdate: func() {}, Key: r.product.key, Store: opened,
+		Env: p.host, Network: r.loadNetworkFile(), OnNetworkUpdate: func() {}, Key: p.key, Store: opened,
 	})
 	if err != nil {
 		panic(fmt.Sprintf("start the supervisor: %v", err))
 	}
-	r.supervisorHost.SetReceiver(started.Receive)
-	r.product.store = opened
+	p.host.SetReceiver(started.Receive)
+	p.store = opened
 }
 
-// namesLostStore reports whether config names a store of the supervisor that a restore has replaced.
+// pickProductSupervisor returns nil in a run without them.
+func (r *run) pickProductSupervisor() *productSupervisor {
+	if len(r.products) == 0 {
+		return nil
+	}
+	return pickRandom(r.random, r.products...)
+}
+
+// namesLostStore reports whether config names a store of a supervisor that a restore has replaced.
 func (r *run) namesLostStore(config *ring.Config) bool {
 	orderer, _ := config.Orderer()
-	return r.product != nil && r.product.wasRestored && !orderer.IsArbiter() &&
-		!bytes.HasSuffix(r.product.store.State("supervisor/store-id"), orderer.Store[:])
+	hasStore := func(p *productSupervisor) bool {
+		return bytes.HasSuffix(p.store.State("supervisor/store-id"), orderer.Store[:])
+	}
+	wasRestored := slices.ContainsFunc(r.products, func(p *productSupervisor) bool { return p.wasRestored })
+	return wasRestored && !orderer.IsArbiter() && !slices.ContainsFunc(r.products, hasStore)
 }
 
 // recordListSize notes the group size that the faults explain for a short list of the product's supervisor. A group may
 // shrink to the number of peers that run. A partition is no reason to shrink.
 func (r *run) recordListSize(m message.Message) {
 	assignment, isAssignment := m.(*message.Assignment)
-	if !isAssignment || r.product == nil || assignment.List == nil || int(assignment.List.Size) >= r.groupSize || assignment.List.Verify(r.ring) != nil {
+	if !isAssignment || !r.hasProductSupervisor || assignment.List == nil || int(assignment.List.Size) >= r.groupSize || assignment.List.Verify(r.ring) != nil {
 		return
 	}
 	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(r.listSettled()))))
@@ -90,27 +115,29 @@ func (r *run) recordDownMachines() {
 	}
 }
 
-// crashSupervisor restarts the product's supervisor from its disk, or from its key alone.
+// crashSupervisor restarts one of the product's supervisors from its disk, or from its key alone.
 func (r *run) crashSupervisor() bool {
-	return r.restartSupervisor(func(disk *store.MemoryDisk) {
+	p := r.pickProductSupervisor()
+	return p != nil && r.restartSupervisor(p, func() {
 		if r.random.IntN(4) == 0 {
-			r.product.abandon()
-			disk.Restore(store.Snapshot{})
+			p.abandon()
+			p.disk.Restore(store.Snapshot{})
 		}
 	})
 }
 
-// restoreSupervisor restarts the product's supervisor from an earlier copy of its directory, or returns it to the directory
-// that it has left.
+// restoreSupervisor restarts one of the product's supervisors from an earlier copy of its directory, or returns it to the
+// directory that it has left.
 func (r *run) restoreSupervisor() bool {
-	return r.product != nil && r.product.oldImage != nil && r.restartSupervisor(func(disk *store.MemoryDisk) {
-		original := r.product.abandoned
-		r.product.abandon()
+	p := r.pickProductSupervisor()
+	return p != nil && p.oldImage != nil && r.restartSupervisor(p, func() {
+		original := p.abandoned
+		p.abandon()
 		if original != nil && r.random.IntN(2) == 0 {
 			r.result.FaultCounts["supervisor_return"]++
-			disk.Restore(*original)
+			p.disk.Restore(*original)
 		} else {
-			disk.RestoreFiles(*r.product.oldImage)
+			p.disk.RestoreFiles(*p.oldImage)
 		}
 	})
 }
@@ -118,13 +145,13 @@ func (r *run) restoreSupervisor() bool {
 // abandon keeps the present directory for a later return.
 func (p *productSupervisor) abandon() { p.abandoned, p.wasRestored = new(p.disk.Snapshot()), true }
 
-func (r *run) restartSupervisor(changeDisk func(*store.MemoryDisk)) bool {
-	if r.product == nil || !r.supervisorHost.IsRunning() {
+func (r *run) restartSupervisor(p *productSupervisor, changeDisk func()) bool {
+	if !p.host.IsRunning() {
 		return false
 	}
-	r.supervisorHost.Kill()
-	r.product.disk.Crash()
-	changeDisk(r.product.disk)
-	r.repairLater(func() { r.startProductSupervisor(func(*store.Store) {}) })
+	p.host.Kill()
+	p.disk.Crash()
+	changeDisk()
+	r.repairLater(func() { r.startProductSupervisor(p, func(*store.Store) {}) })
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 const (
@@ -211,8 +212,10 @@ func (r *run) restoreOldDisk() bool {
 
 // saveDiskImage replaces the old image of a random peer, and sometimes that of the supervisor.
 func (r *run) saveDiskImage() {
-	if r.product != nil && (r.product.oldImage == nil || r.random.IntN(8) == 0) {
-		r.product.oldImage = new(r.product.disk.Snapshot())
+	for _, p := range r.products {
+		if p.oldImage == nil || r.random.IntN(8) == 0 {
+			p.oldImage = new(p.disk.Snapshot())
+		}
 	}
 	r.withHonest(func(m *machine) {
 		// A disk without the member key would be an erased disk, not an old one.
@@ -273,8 +276,14 @@ func (r *run) stepClock() bool {
 }
 
 func (r *run) suspendSupervisor() bool {
-	r.supervisorHost.Suspend()
-	r.repairLater(r.supervisorHost.Resume)
+	var host *virtual.Host
+	if r.hasProductSupervisor {
+		host = r.pickProductSupervisor().host
+	} else {
+		host = r.supervisor.host
+	}
+	host.Suspend()
+	r.repairLater(host.Resume)
 	return true
 }
 

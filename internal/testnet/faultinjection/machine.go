@@ -22,10 +22,11 @@ import (
 // Each endpoint has an index below 64, which selects its address and its bit in an endpointSet.
 // Peers come first.
 const (
-	firstClientIndex  = 48
-	firstCommandIndex = 60
-	supervisorIndex   = 62
-	controlIndex      = 63
+	firstClientIndex          = 48
+	firstExtraSupervisorIndex = 56
+	firstCommandIndex         = 60
+	supervisorIndex           = 62
+	controlIndex              = 63
 
 	// spareCount is the number of honest peers beyond those that one group needs.
 	spareCount     = 3
@@ -77,6 +78,7 @@ func (r *run) startNetwork() {
 	honestCount, colluderCount := r.groupSize-r.colluderSlots+spareCount, r.colluderSlots+min(1, r.colluderSlots)
 	if r.hasProductSupervisor {
 		colluderCount = r.colluderSlots
+		r.addProductSupervisors(key)
 	}
 	r.ring.GenesisPeers, r.ring.GenesisDepth = honestCount, r.genesisDepth
 	if r.isGrowing {
@@ -88,8 +90,8 @@ func (r *run) startNetwork() {
 		r.machines = append(r.machines, m)
 	}
 	r.startMachines(r.machines[:honestCount], r.machines[honestCount:])
-	if r.supervisorHost = host; r.hasProductSupervisor {
-		r.createProductRing(key)
+	if r.hasProductSupervisor {
+		r.createProductRing()
 	} else {
 		r.supervisor = startSupervisor(r, host, key)
 	}

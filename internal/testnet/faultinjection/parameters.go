@@ -35,6 +35,7 @@ type parameters struct {
 	minimalWrites bool
 	// hasExpiry adds expiring values, for which a wrong clock counts against f.
 	hasProductSupervisor, hasExpiry bool
+	supervisorCount                 int
 	// isGrowing creates the ring from minGroupSize peers, and starts the others during the faults.
 	isGrowing bool
 	// hasRestore ends the run with the restore of the ring beside its isolated members.
@@ -74,7 +75,7 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
-		"product supervisor %t, growing %t, expiry %t, restore %t, full groups %t, faults %v, tactics %v",
+		"product supervisor %t, supervisors %d, growing %t, expiry %t, restore %t, full groups %t, faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
-		p.hasProductSupervisor, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, listFaultNames(p.faults), p.tactics)
+		p.hasProductSupervisor, p.supervisorCount, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, listFaultNames(p.faults), p.tactics)
 }

@@ -73,9 +73,10 @@ func (r *run) areOtherPeersCutOff(config *ring.Config) bool {
 	others := slices.DeleteFunc(r.listSettled(), isMember)
 	isReachable := func(other *machine) bool {
 		reaching := slices.DeleteFunc(slices.Clone(members), func(m *machine) bool { return r.wereSeparated(m.index, other.index) })
-		return !r.wereSeparated(supervisorIndex, other.index) || 2*len(reaching) > len(members)
+		isSeparated := func(p *productSupervisor) bool { return r.wereSeparated(p.index, other.index) }
+		return !slices.ContainsFunc(r.products, isSeparated) || 2*len(reaching) > len(members)
 	}
-	return r.product != nil && len(others) > 0 && !slices.ContainsFunc(others, isReachable)
+	return r.hasProductSupervisor && len(others) > 0 && !slices.ContainsFunc(others, isReachable)
 }
 
 func (r *run) listColluderEndpoints() (colluders endpointSet) {

@@ -50,7 +50,7 @@ func (r *run) restoreRing() bool {
 		return false
 	}
 	resume()
-	if r.product != nil && r.random.IntN(2) == 0 {
+	if r.hasProductSupervisor && r.random.IntN(2) == 0 {
 		r.forgetResets()
 	}
 	stopWrites := env.Repeat(r.control, operationInterval, func() { r.write(writer, pickRandom(r.random, r.keys[1:keyCount]...), func(error) {}) })
@@ -68,15 +68,16 @@ func (r *run) restoreRing() bool {
 	return true
 }
 
-// forgetResets restarts the product's supervisor from its key alone, where both the old and the new groups reach it.
+// forgetResets restarts one of the product's supervisors from its key alone, where both the old and the new groups reach it.
 func (r *run) forgetResets() {
-	r.supervisorHost.Kill()
-	r.product.disk.Crash()
-	r.product.abandon()
-	r.product.disk.Restore(store.Snapshot{})
-	r.startProductSupervisor(func(*store.Store) {})
+	erased := r.pickProductSupervisor()
+	erased.host.Kill()
+	erased.disk.Crash()
+	erased.abandon()
+	erased.disk.Restore(store.Snapshot{})
+	r.startProductSupervisor(erased, func(*store.Store) {})
 	for _, p := range r.partitions {
-		p.senders, p.receivers = p.senders.Without(supervisorIndex), p.receivers.Without(supervisorIndex)
+		p.senders, p.receivers = p.senders.Without(erased.index), p.receivers.Without(erased.index)
 	}
 }
 

@@ -59,11 +59,10 @@ type run struct {
 	monitor *invariant.Monitor
 	trace   hash.Hash32
 
-	// Exactly one of supervisor and product is set.
-	supervisor     *supervisor
-	product        *productSupervisor
-	supervisorHost *virtual.Host
-	machines       []*machine
+	// Exactly one of supervisor and products is set.
+	supervisor *supervisor
+	products   []*productSupervisor
+	machines   []*machine
 	// erasedIDs are the identities that never return.
 	erasedIDs map[identity.ID]bool
 	// depleted holds the ranges in which a fault has taken the honest majority of a configuration.
@@ -95,6 +94,11 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
 	r.keepsFullGroups = seed%20 < 10
 	r.hasRestore = seed%8 == 3
+	r.supervisorCount = 1
+	if r.hasProductSupervisor {
+		// Four supervisors divide the peers among them.
+		r.supervisorCount = []int{1, 2, 1, 3, 4}[seed/40%5]
+	}
 	r.isGrowing = r.hasProductSupervisor && r.groupSize > minGroupSize && seed%10 == 0
 	return r
 }

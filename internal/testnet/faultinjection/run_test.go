@@ -141,7 +141,7 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 		for index := range list.ReserveStart() {
 			list.Candidates = append(list.Candidates, kept[index%len(kept)].getContact())
 		}
-		list.Sign(r.ring.ID, r.product.key)
+		list.Sign(r.ring.ID, r.products[0].key)
 		for _, m := range dropped {
 			if test.hasLostPeers {
 				r.crash(m)

@@ -15,8 +15,8 @@ import (
 
 const maxBootstrapCount = 32
 
-// createNetwork writes the network file and the data directories, with the root key in the supervisor's.
-// ports holds portsPerProcess ports for the supervisor and then for each peer.
+// createNetwork writes the network file and the data directories, with the root key in the first supervisor's.
+// ports holds portsPerProcess ports for each supervisor and then for each peer.
 func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
 	genesis := supervisor.Genesis{
 		Address: ports[0].address.String(), GroupSize: options.GroupSize, GenesisPeers: options.PeerCount, LocalTiming: true,
@@ -24,8 +24,11 @@ func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
 		GenesisDepth: int(max(0, math.Round(math.Log2(float64(options.PeerCount)/float64(options.GroupSize))))),
 	}
 	processes := []Process{describeProcess(options, RoleSupervisor, RoleSupervisor, ports)}
+	for index := 1; index < options.SupervisorCount; index++ {
+		processes = append(processes, describeProcess(options, RoleSupervisor, fmt.Sprintf("supervisor-%d", index), ports[index*portsPerProcess:]))
+	}
 	for index := range options.PeerCount {
-		peerPorts := ports[(1+index)*portsPerProcess:]
+		peerPorts := ports[(options.SupervisorCount+index)*portsPerProcess:]
 		processes = append(processes, describeProcess(options, RolePeer, fmt.Sprintf("peer-%d", index), peerPorts))
 		if index < maxBootstrapCount {
 			genesis.Bootstrap = append(genesis.Bootstrap, peerPorts[0].address.String())
@@ -36,7 +39,15 @@ func createNetwork(options Options, ports []*reservedPort) ([]Process, error) {
 			return nil, err
 		}
 	}
-	_, err := supervisor.CreateNetwork(processes[0].DataDirectory, filepath.Join(options.Directory, NetworkFileName), genesis)
+	editor := supervisor.NetworkEditor{NetworkFile: filepath.Join(options.Directory, NetworkFileName), DataDirectory: processes[0].DataDirectory}
+	_, err := supervisor.CreateNetwork(editor.DataDirectory, editor.NetworkFile, genesis)
+	for index := 1; index < options.SupervisorCount && err == nil; index++ {
+		var key string
+		key, err = supervisor.CreateKey(processes[index].DataDirectory)
+		if err == nil {
+			err = editor.AddSupervisor(ports[index*portsPerProcess].address.String(), key)
+		}
+	}
 	return processes, err
 }
 

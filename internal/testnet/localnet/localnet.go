@@ -37,7 +37,7 @@ type Process struct {
 
 func (p Process) getLogPath() string { return p.DataDirectory + ".log" }
 
-// ReadProcesses returns the processes of the network in directory, the supervisor first.
+// ReadProcesses returns the processes of the network in directory, the supervisors first.
 func ReadProcesses(directory string) (processes []Process, err error) {
 	path := filepath.Join(directory, ProcessesFileName)
 	data, err := fileio.Read(path)

@@ -1,6 +1,7 @@
 package localnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/fileio"
@@ -26,6 +28,8 @@ const (
 type Options struct {
 	Directory            string
 	PeerCount, GroupSize int
+	// SupervisorCount is 1 if it is zero.
+	SupervisorCount int
 	// Executable is the absolute path of pollen.
 	Executable string
 }
@@ -51,13 +55,17 @@ func Up(ctx context.Context, options Options) (processes []Process, err error) {
 		return nil, fmt.Errorf("got %d peers and group size %d, expected 1 to %d and 1 to %d",
 			options.PeerCount, options.GroupSize, MaxPeers, ring.MaxGroupSize)
 	}
+	options.SupervisorCount = cmp.Or(options.SupervisorCount, 1)
+	if options.SupervisorCount < 1 || options.SupervisorCount > ring.MaxSupervisors {
+		return nil, fmt.Errorf("got %d supervisors, expected 1 to %d", options.SupervisorCount, ring.MaxSupervisors)
+	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err
 	}
 	var ports []*reservedPort
 	processes, err = loadStoppedNetwork(ctx, options)
 	if errors.Is(err, fs.ErrNotExist) {
-		if ports, err = reservePorts((1 + options.PeerCount) * portsPerProcess); err != nil {
+		if ports, err = reservePorts((options.SupervisorCount + options.PeerCount) * portsPerProcess); err != nil {
 			return nil, err
 		}
 		defer releasePorts(ports)
@@ -86,14 +94,15 @@ func loadStoppedNetwork(ctx context.Context, options Options) ([]Process, error)
 	if err != nil {
 		return nil, err
 	}
+	peerCount := len(slices.DeleteFunc(slices.Clone(processes), func(p Process) bool { return p.Role != RolePeer }))
 	switch running, err := findRunning(ctx, processes); {
 	case err != nil:
 		return nil, err
 	case len(running) > 0:
 		return nil, fmt.Errorf("%d processes of %s are running: stop them with \"pollen-testnet down\"", len(running), options.Directory)
-	case len(processes) != 1+options.PeerCount || file.GroupSize != options.GroupSize:
-		return nil, fmt.Errorf("%s holds a network of %d peers with group size %d: use those values or another directory",
-			options.Directory, len(processes)-1, file.GroupSize)
+	case peerCount != options.PeerCount || len(processes)-peerCount != options.SupervisorCount || file.GroupSize != options.GroupSize:
+		return nil, fmt.Errorf("%s holds a network of %d peers with group size %d and --supervisors %d: use those values or another directory",
+			options.Directory, peerCount, file.GroupSize, len(processes)-peerCount)
 	}
 	return processes, nil
 }

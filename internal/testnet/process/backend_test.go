@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/driver"
@@ -55,9 +54,10 @@ func newFixture(t *testing.T) *fixture {
 		backend: New(Options{Command: []string{os.Args[0], childArgument}, Directory: directory}),
 	}
 	setup := &driver.Setup{Scenario: &scenario.Scenario{}, Network: &ring.Network{
-		Supervisor: ring.Contact{ID: identity.NewKey(identity.Seed{}).ID(), Address: link.Site{}.Address(0)},
+		Supervisor: ring.Contact{Address: link.Site{}.Address(0)},
 		GroupSize:  4, GenesisPeers: 4, Timing: netfile.LocalTiming(),
 	}}
+	setup.Network.Supervisor.ID = setup.DeriveSupervisorKey(0).ID()
 	result := make(chan error)
 	go func() { result <- f.backend.Run(t.Context(), setup, f) }()
 	t.Cleanup(func() {

@@ -148,7 +148,7 @@ func (c *child) startSupervisor() (err error) {
 // prepareSupervisorDirectory creates the network, or restores the key to an erased disk, as an
 // operator would.
 func (c *child) prepareSupervisorDirectory() error {
-	key := identity.NewKey(c.Setup.SupervisorSeed)
+	key := c.Setup.DeriveSupervisorKey(c.Spec.SupervisorIndex)
 	if c.Spec.AllowGenesis {
 		return daemon.InitNetwork(c.DataDirectory, c.Setup.Network.ID, key)
 	}

@@ -68,8 +68,10 @@ type Event struct {
 	MemberCount    int  `key:"member_count"`
 	SpareColluders bool `key:"spare_colluders"`
 
-	State    string        `key:"state"`
-	StateAge time.Duration `key:"state_age_s"`
+	// SupervisorIndex selects one supervisor, from 0. Without it, the event applies to all.
+	SupervisorIndex *int          `key:"supervisor_index"`
+	State           string        `key:"state"`
+	StateAge        time.Duration `key:"state_age_s"`
 
 	Direction         string        `key:"direction"`
 	ColludersBridge   bool          `key:"colluders_bridge"`
@@ -118,12 +120,12 @@ const (
 
 var eventSchemas = map[string]eventSchema{
 	EventStorm:             {"", selectionKeys + departureKeys},
-	EventSupervisorOutage:  {"", "state state_age_s"},
+	EventSupervisorOutage:  {"", "supervisor_index state state_age_s"},
 	EventBootstrapOutage:   {"share", ""},
 	EventPartition:         {"region", "direction colluders_bridge supervisor_side"},
 	EventLinkStall:         {"", selectionKeys + "direction stall_s period_s"},
 	EventSuspend:           {"", selectionKeys + "change_address monotonic_clock_stops all_clocks_stop"},
-	EventSupervisorSuspend: {"", "monotonic_clock_stops all_clocks_stop"},
+	EventSupervisorSuspend: {"", "supervisor_index monotonic_clock_stops all_clocks_stop"},
 	EventClockStep:         {"offset_s", selectionKeys},
 	EventAddressChange:     {"", selectionKeys},
 	EventStateRestore:      {"state_age_s", selectionKeys},

@@ -49,7 +49,7 @@ func newDefaultScenario() *Scenario {
 	timing := ring.DefaultTiming()
 	return &Scenario{
 		Pollen: Pollen{
-			GroupSize: ring.MaxGroupSize, ListInterval: timing.ListInterval, Lease: timing.Lease,
+			GroupSize: ring.MaxGroupSize, SupervisorCount: 1, ListInterval: timing.ListInterval, Lease: timing.Lease,
 			Probation: timing.Probation, ResizeDelay: timing.ResizeDelay, Heartbeat: timing.Heartbeat,
 		},
 		Records: Records{InitialVersions: 1},

@@ -63,7 +63,8 @@ type Network struct {
 
 // Pollen overrides parameters of the product. An omitted key has its production value.
 type Pollen struct {
-	GroupSize int `key:"group_size"`
+	GroupSize       int `key:"group_size"`
+	SupervisorCount int `key:"supervisor_count"`
 	// GenesisDepth is nil for the depth that gives about one slot per peer.
 	GenesisDepth *int          `key:"genesis_depth"`
 	UploadLimit  int           `key:"upload_limit_bytes_s"`

@@ -45,6 +45,8 @@ func (s *Scenario) validate() error {
 		"network.peers: value is %d, expected %d to %d", s.PeerCount(), MinPeers, MaxPeers)
 	v.require(s.Pollen.GroupSize <= ring.MaxGroupSize,
 		"pollen.group_size: value is %d, limit is %d", s.Pollen.GroupSize, ring.MaxGroupSize)
+	v.require(s.Pollen.SupervisorCount >= 1 && s.Pollen.SupervisorCount <= ring.MaxSupervisors,
+		"pollen.supervisor_count: value is %d, expected 1 to %d", s.Pollen.SupervisorCount, ring.MaxSupervisors)
 	v.require(s.Pollen.GenesisDepth == nil || *s.Pollen.GenesisDepth <= ring.MaxDepth, "pollen.genesis_depth: limit is %d", ring.MaxDepth)
 	v.require(s.Churn.SessionShape >= minSessionShape && s.Churn.SessionShape <= maxSessionShape,
 		"churn.session_shape: value is %v, expected %v to %v", s.Churn.SessionShape, minSessionShape, maxSessionShape)
@@ -108,6 +110,8 @@ func (v *validator) validateDeparture(path string, departure Departure) {
 
 func (v *validator) validateEvent(path string, event *Event) {
 	v.require(event.At <= v.Duration, "%s.at_s: value is %v, after duration_s of %v", path, event.At.Seconds(), v.Duration.Seconds())
+	v.require(event.SupervisorIndex == nil || *event.SupervisorIndex < v.Pollen.SupervisorCount,
+		"%s.supervisor_index: expected a value below pollen.supervisor_count of %d", path, v.Pollen.SupervisorCount)
 	v.validateSelection(path, event)
 	v.validateDeparture(path, event.Departure)
 	switch event.Kind {
