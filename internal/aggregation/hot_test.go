@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -234,7 +233,7 @@ func TestReaderAsksSuggestedRootsAtOnceUntilOneHasDelivered(t *testing.T) {
 	h.RequireRecord(readers[0], saved)
 	require.Equal(t, map[message.Tier]int{message.TierRoot: 3}, counts, "no request replaces one that is withheld")
 	require.Len(t, readers[0].Router.Routes(), 1, "the reader needs no route to the roots")
-	require.EqualValues(t, collection.MaxProbeCount, static.CountSent(readers, "read"), "the hints end the queries to the members")
+	require.EqualValues(t, 4, static.CountSent(readers, "read")+static.CountSent(readers, "shared_read"), "the hints end the queries to the members")
 	h.RequireRecord(readers[0], saved)
 	require.Equal(t, map[message.Tier]int{message.TierRoot: 4}, counts)
 }
@@ -359,8 +358,9 @@ func TestHotBlobIsCachedOutsideItsGroup(t *testing.T) {
 
 func TestFalseHintDoesNotInvolveAggregators(t *testing.T) {
 	h, saved := static.NewHotRing(t, signPresence)
-	static.ShedAllReads(h.Members[:1])
-	h.Members[0].Delay = time.Millisecond
+	liar := h.Proofs[0].Config().FindSlot(h.AddReader(h.Proofs...).Router.ListEntries(saved.Key())[0].ID)
+	static.ShedAllReads(h.Members[liar : liar+1])
+	h.Members[liar].Delay = time.Millisecond
 	for range 50 {
 		h.RequireRecord(h.AddReader(h.Proofs...), saved)
 	}

@@ -7,47 +7,57 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
+	"pollen.example/pollen/internal/voteauth"
 )
 
-// The two nearest monitors vote correctly. As forwarders they send only claim, again and again.
+// The two nearest entries lead no round. They send only claim, again and again.
 func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 	slowtest.Skip(t)
 	measure := func(claim func(own message.Vote) message.Message) time.Duration {
 		c, members, proof, saved := static.StartHomeGroup(t)
-		reader := c.AddReader(proof)
-		for _, p := range members[:2] {
+		reader := c.AddIdleReader(proof, 0)
+		for _, entry := range reader.Router.ListEntries(saved.Key())[:2] {
+			p := members[proof.Config().FindSlot(entry.ID)]
 			p.Delay = time.Millisecond
-			reader.Client.GetRanker().AddForwardingOutcome(p.Endpoint.Self(), true)
 			p.Intercept = func(request *rpc.Request) bool {
-				if read, isRead := request.Message.(*message.Read); isRead && read.VoteCount > 0 {
-					if read.Forward = 0; claim != nil {
-						own := message.Vote{Status: message.VoteVersion, Ref: read.Ref, Version: saved.Version()}
-						env.Repeat(p, 50*time.Millisecond, func() { request.Reply(claim(own)) })
-					}
+				read, isRead := request.Message.(*message.SharedRead)
+				if isRead && claim != nil {
+					own := message.Vote{Status: message.VoteVersion, Ref: read.Ref, Version: saved.Version()}
+					env.Repeat(p, 50*time.Millisecond, func() { request.Reply(claim(own)) })
 				}
-				return false
+				_, isRelayed := request.Message.(*message.RelayedRead)
+				return isRead || isRelayed
 			}
 		}
 		return c.MeasureLatency(reader, saved)
 	}
 	forge := func(vote message.Vote) message.Message {
-		return &message.VoteBatch{Sets: []message.VoteSet{{Vote: vote, Voters: 1<<63 | 1<<62, MACs: make([]message.VoteMAC, 2)}}}
+		const voters = ring.Slots(1<<63 | 1<<62)
+		round, items := voteauth.NewRound([32]byte{}), make([]voteauth.Item, 1)
+		for slot := range voters.All() {
+			round.Add(slot, identity.ID{}, items, voteauth.NewSigner(static.MakeKey(999), [32]byte{}).Authenticate(items))
+		}
+		return &message.ReadResult{Ref: vote.Ref, Base: []message.Vote{vote}, Sets: []message.VoterSet{{Voters: voters}}, Proof: round.Prove(0, voters)}
 	}
 	silence := measure(nil)
 	require.Less(t, silence, time.Second)
 	for name, claim := range map[string]func(message.Vote) message.Message{
-		"empty batch":  func(message.Vote) message.Message { return &message.VoteBatch{Sets: []message.VoteSet{{}}} },
-		"final batch":  func(message.Vote) message.Message { return &message.VoteBatch{IsFinal: true} },
+		"empty result": func(own message.Vote) message.Message {
+			return &message.ReadResult{Ref: own.Ref, Base: []message.Vote{own}}
+		},
+		"held": func(own message.Vote) message.Message {
+			return &message.ReadAck{IsMember: true, Ref: own.Ref, IsPooled: true}
+		},
+		"no member":    func(message.Vote) message.Message { return &message.ReadAck{} },
 		"busy":         func(message.Vote) message.Message { return &message.Busy{} },
 		"hot key":      func(message.Vote) message.Message { return &message.KeyHot{} },
-		"own vote":     func(own message.Vote) message.Message { return &message.VoteReply{Vote: own} },
 		"forged votes": forge,
 		"votes in an unknown configuration": func(own message.Vote) message.Message {
 			own.Ref.Epoch++
@@ -68,18 +78,23 @@ func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 		c.StoreRecord(saved, groups[home])
 		// The colluder answers first, and names absent members of a range that is closer than any real one.
 		colluder := groups[home^1][:1]
-		static.ServeReferral(colluder, func(target keyspace.Prefix) *message.Referral {
-			referral := &message.Referral{Prefix: target}
-			for index := 0; isLying && index < message.MaxReferralMonitors; index++ {
-				referral.Monitors = append(referral.Monitors, ring.Contact{ID: static.MakeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
+		colluder[0].Delay = time.Millisecond
+		colluder[0].Intercept = func(request *rpc.Request) bool {
+			m, isRequest := request.Message.(*message.EntryRequest)
+			if isRequest {
+				row := message.Row{Prefix: m.Targets[0]}
+				for index := 0; isLying && index < message.MaxRowEntries; index++ {
+					row.Entries = append(row.Entries, ring.Contact{ID: static.MakeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
+				}
+				request.Reply(&message.EntryReply{Rows: []message.Row{row}})
 			}
-			return referral
-		})
+			return isRequest
+		}
 		reader := c.AddReader(proofs[home^1])
 		reader.Endpoint.Call(proofs[home^1].Config().Contact(0), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
 		latency := c.MeasureLatency(reader, saved)
-		require.NotZero(t, static.CountSent(colluder, "referral"))
+		require.NotZero(t, static.CountSent(colluder, "entry_reply"))
 		return latency
 	}
 	require.LessOrEqual(t, measure(true), measure(false)+rpc.TimeoutMargin)

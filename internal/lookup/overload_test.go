@@ -11,7 +11,6 @@ import (
 
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/lookup/readwindow"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
@@ -125,7 +124,7 @@ func TestOverloadedClientKeepsItsGoodput(t *testing.T) {
 		}
 		return successCount / int(duration/2/time.Second)
 	}
-	peak := measure(35)
+	peak := measure(80)
 	for _, factor := range []int{2, 20} {
 		goodput := measure(factor * peak)
 		t.Logf("%d reads a second succeed at %d times the peak of %d", goodput, factor, peak)
@@ -179,10 +178,8 @@ func setDelays(c *static.Cluster, delay time.Duration) {
 func TestConcurrentReadsOfManyClientsShareDatagrams(t *testing.T) {
 	c, members, proof, saved := static.StartHomeGroup(t)
 	var readers []*static.Peer
-	for range 2 * message.MaxBatchedReads {
-		reader := c.AddIdleReader(proof, 0)
-		reader.Client.GetRanker().AddForwardingOutcome(members[0].Endpoint.Self(), true)
-		readers = append(readers, reader)
+	for range 28 {
+		readers = append(readers, c.AddIdleReader(proof, 0))
 	}
 	// Readers would hedge a forwarder that happens to be far from the members, and each would choose another one.
 	setDelays(c, 15*time.Millisecond)

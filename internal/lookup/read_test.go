@@ -16,6 +16,7 @@ import (
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/tracing"
+	"pollen.example/pollen/internal/voteauth"
 )
 
 func TestGetReturnsSavedRecordOrNotFound(t *testing.T) {
@@ -97,15 +98,17 @@ func TestGetIsUnavailableWithoutQuorum(t *testing.T) {
 }
 
 func TestForwarderCannotReplayOrAlterVotes(t *testing.T) {
-	attacks := map[string]func(request *rpc.Request, read *message.Read){
-		"other nonce":  func(_ *rpc.Request, read *message.Read) { read.Nonce = [8]byte{} },
-		"other key":    func(_ *rpc.Request, read *message.Read) { read.Key[31]++ },
-		"other client": func(request *rpc.Request, _ *message.Read) { request.From = static.MakeKey(999).ID() },
-		"other version": func(request *rpc.Request, _ *message.Read) {
+	attacks := map[string]func(request *rpc.Request, read *message.SharedRead){
+		"other challenge": func(_ *rpc.Request, read *message.SharedRead) {
+			read.Challenge = voteauth.Challenge(static.MakeKey(999).ID())
+		},
+		"other key":     func(_ *rpc.Request, read *message.SharedRead) { read.Keys[0][31]++ },
+		"with promises": func(_ *rpc.Request, read *message.SharedRead) { read.IncludesPromises = true },
+		"other version": func(request *rpc.Request, _ *message.SharedRead) {
 			reply := request.Reply
 			request.Reply = func(m message.Message) {
-				if batch, isBatch := m.(*message.VoteBatch); isBatch {
-					batch.Sets[0].Version = record.Version{}
+				if result, isResult := m.(*message.ReadResult); isResult {
+					m = &message.ReadResult{Ref: result.Ref, Base: result.Base, Sets: []message.VoterSet{{Voters: result.Proof.Voters}}, Proof: result.Proof}
 				}
 				reply(m)
 			}
@@ -120,7 +123,7 @@ func TestForwarderCannotReplayOrAlterVotes(t *testing.T) {
 			c.StoreRecord(saved, members[8:])
 			for _, monitor := range members[:8] {
 				monitor.Intercept = func(request *rpc.Request) bool {
-					if read, isRead := request.Message.(*message.Read); isRead {
+					if read, isRead := request.Message.(*message.SharedRead); isRead {
 						attack(request, read)
 					}
 					return false

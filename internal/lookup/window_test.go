@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/lookup/collection"
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
@@ -27,7 +26,7 @@ func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
 	busyUntil := c.Now() + busyDuration
 	for _, member := range members {
 		member.Intercept = func(request *rpc.Request) bool {
-			if _, isRead := request.Message.(*message.Read); !isRead || c.Now() >= busyUntil {
+			if _, isRead := request.Message.(*message.SharedRead); !isRead || c.Now() >= busyUntil {
 				return false
 			}
 			if c.Now() > busyUntil-busyDuration/2 {
@@ -46,6 +45,6 @@ func TestRefusedClientHoldsItsReadsBackAndThenFinishesThem(t *testing.T) {
 	}
 	c.RunFor(lookup.DefaultTimeout)
 	t.Log("refusals in the second half of the overload:", refusalCount)
-	require.Less(t, refusalCount, readwindow.MaxRangeReads*collection.MaxRefusals/2)
+	require.Less(t, refusalCount, readwindow.MaxRangeReads*8/2)
 	require.Equal(t, readCount, successCount)
 }

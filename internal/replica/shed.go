@@ -118,3 +118,12 @@ func (v *Replica) shedHotRead(request *rpc.Request, read *message.Read) bool {
 	}
 	return true
 }
+
+// CountRead records a read of key that another member forwards.
+func (v *Replica) CountRead(key keyspace.Key) { v.reads.countRead(key, v.env.Now()) }
+
+// ShedSharedRead reports whether to leave a message.SharedRead of key unserved, and then points its sender to the aggregators.
+func (v *Replica) ShedSharedRead(request *rpc.Request, key keyspace.Key, isFallback bool) bool {
+	header := message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: 43}
+	return v.shedHotRead(request, &message.Read{QueryHeader: header, Key: key, IsFallback: isFallback})
+}

@@ -34,7 +34,7 @@ func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
 	}
 	s.replica.reads.countRead(m.Read.Key, s.replica.env.Now())
 	s.replica.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.replica.env.Now())
-	vote, stored := s.replica.voteOnRead(&m.Read)
+	vote, stored := s.replica.VoteOnRead(&m.Read)
 	// The signature would not say that the version may be that of a promise.
 	if vote.Status == message.VoteAbstain || m.Read.IncludesPromises {
 		return

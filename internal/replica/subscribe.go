@@ -118,7 +118,7 @@ func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subsc
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
 		return
 	}
-	vote, stored := v.voteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: subscribe.LeaseSeconds > 0, Known: subscribe.Known})
+	vote, stored := v.VoteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: subscribe.LeaseSeconds > 0, Known: subscribe.Known})
 	isMember := v.isInformed(subscribe.Key, vote)
 	isAccepted := (isMember || subscribe.LeaseSeconds == 0) && v.subscriptions.add(request, subscribe)
 	request.Reply(&message.SubscribeReply{IsMember: isMember, IsAccepted: isAccepted, Record: stored, IsExpired: vote.Expired})
@@ -136,7 +136,7 @@ func (v *Replica) handleWatchCheck(request *rpc.Request, check *message.WatchChe
 	}
 	reply := new(message.WatchCheckReply)
 	for index, state := range check.States {
-		vote, _ := v.voteOnRead(&message.Read{Key: state.Key})
+		vote, _ := v.VoteOnRead(&message.Read{Key: state.Key})
 		if v.isInformed(state.Key, vote) && !record.IsChange(state.Key, vote.Version, state.Version) && (state.IsExpired || !vote.Expired) {
 			reply.CurrentMask |= 1 << index
 		}

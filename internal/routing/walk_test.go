@@ -27,7 +27,7 @@ func TestWalkFetchesOnlyTheLastRoute(t *testing.T) {
 	reader := c.AddReader()
 	c.RequireRecord(reader, saved)
 	require.Equal(t, []string{proofs[index].Config().String()}, listRefs(reader.Router))
-	require.EqualValues(t, 1, reader.Endpoint.Stats().Sent["read"].Messages)
+	require.EqualValues(t, 1, reader.Endpoint.Stats().Sent["route_request"].Messages)
 }
 
 func TestReadSurvivesFalseReferrals(t *testing.T) {
@@ -66,17 +66,19 @@ func TestGetNeverSharesEarlyVotesThatPrecedeIt(t *testing.T) {
 	c, members, proof, old := static.StartHomeGroup(t)
 	c.Parameters.Bootstrap = []ring.Contact{proof.Config().Contact(0)}
 	// The route arrives long after the votes.
-	members[0].Intercept = func(request *rpc.Request) bool {
-		_, isRouteRequest := request.Message.(*message.RouteRequest)
-		if isRouteRequest {
-			c.After(time.Second, func() { members[0].Mux.Dispatch(request) })
+	for _, member := range members {
+		member.Intercept = func(request *rpc.Request) bool {
+			_, isRouteRequest := request.Message.(*message.RouteRequest)
+			if isRouteRequest {
+				c.After(time.Second, func() { member.Mux.Dispatch(request) })
+			}
+			return isRouteRequest
 		}
-		return isRouteRequest
 	}
 	reader, latest := c.AddReader(), c.SignValue("presence", 2)
 	reader.Client.Get(old.Key(), lookup.GetOptions{}, func(lookup.GetResult) {})
 	c.RunFor(700 * time.Millisecond)
-	require.NotZero(t, members[0].Endpoint.Stats().Sent["vote_batch"].Datagrams)
+	require.NotZero(t, static.CountSent(members, "read_result"))
 	require.Empty(t, reader.Router.Routes())
 	c.StoreRecord(latest, members)
 	c.RequireRecord(reader, latest)

@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
@@ -50,7 +49,7 @@ func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
 		"members restart": func(c *static.Cluster, members []*static.Peer, _ *static.Peer) {
 			for _, p := range members {
 				p.Mux = new(rpc.Mux)
-				p.Voter = replica.New(p, p.Endpoint, p.Mux, c.Parameters.ID, p.Store, p)
+				p.StartVoter(c.Parameters.ID)
 			}
 		},
 		"notifications are lost": func(_ *static.Cluster, _ []*static.Peer, watcher *static.Peer) {

@@ -36,8 +36,8 @@ type Operation interface {
 type policy struct {
 	// isBroadcast asks all members, through forwarders even if they have an address.
 	isBroadcast bool
-	// probeCount is the number of monitors among which a delegation looks for a near forwarder.
-	probeCount int
+	// isDelegated leaves the choice of members to the group; see delegate.go. Other calls name them; see dispatch.go.
+	isDelegated bool
 	// After maxBackoffStep doublings, the delay between rounds doubles only in every third round.
 	maxBackoffStep int
 	// latency is the time that a member needs besides the round trip.
@@ -56,16 +56,14 @@ const writeBackoffStep = 2
 const silentBackoffFactor = 4
 
 // readPolicy lets the delay between rounds reach its maximum.
-var readPolicy = policy{probeCount: MaxProbeCount, maxBackoffStep: 5}
+var readPolicy = policy{maxBackoffStep: 5}
 
 type callState uint8
 
 const (
 	// callRouting lasts until the call has a target.
 	callRouting callState = iota
-	// callDelegating leaves the choice of members to a forwarder; see delegate.go.
-	callDelegating
-	// callDispatching names the members; see dispatch.go.
+	// callDispatching asks for votes.
 	callDispatching
 	// callBackingOff waits for the next round.
 	callBackingOff
@@ -104,6 +102,7 @@ type Call struct {
 	valueSources map[identity.ID]int
 	hedger       *fanout.Hedger
 	locator      locator
+	delegate     delegate
 	// permits are those of the current round.
 	permits readwindow.Permits
 	// fastestReply is the shortest time from a direct query to its vote, or zero. Faulty members cannot
@@ -127,21 +126,17 @@ func (c *Collector) NewCall(operation Operation, key keyspace.Key, deadline time
 
 // StartRead starts c once the windows of its range and of the client have capacity.
 func (c *Call) StartRead() {
-	collector := c.collector
-	collector.windows.Acquire(&c.permits, c.Key, c.Deadline, func() {
-		c.policy.probeCount = countProbes(collector.readCount)
-		if route := collector.router.FindRoute(c.Key); route != nil {
-			c.policy.probeCount = min(c.policy.probeCount, max(route.Monitors.Count()/max(collector.windows.CountRunning(route), 1), 1))
+	c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, func() {
+		if c.prefersDirectRead() {
+			c.awaitRoute()
+		} else {
+			c.startDelegated()
 		}
-		c.start(c.delegateToSource)
 	})
 }
 
-// StartWithoutPermit starts c at once, and never leaves the choice of members to a forwarder.
-func (c *Call) StartWithoutPermit() {
-	c.policy.probeCount = 0
-	c.start(nil)
-}
+// StartWithoutPermit starts c at once, and never leaves the choice of members to the group.
+func (c *Call) StartWithoutPermit() { c.awaitRoute() }
 
 // StartNamedRead is StartWithoutPermit once the read windows have capacity. It passes the reads that wait, or else a
 // batch of them would hold up the client's writes.
@@ -160,14 +155,26 @@ func (c *Call) StartNamed() {
 	c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
 }
 
-// start finds the route and sends the first queries, after the current callback. onSource may be nil.
-func (c *Call) start(onSource routing.SourceFunc) {
-	options := routing.SearchOptions{Width: c.collector.chooseSearchWidth(), OnSource: onSource, Trace: c.Trace}
-	c.AddCleanup(c.collector.router.Await(c.Key, options, func(found *routing.Route) {
-		c.startedAt = c.collector.env.Now()
-		c.setTarget(c.openTally(found))
-		c.Advance()
-	}))
+// awaitRoute finds the route and sends the first queries, after the current callback.
+func (c *Call) awaitRoute() {
+	if c.delegate.cancelSearch == nil && c.target == nil {
+		options := routing.SearchOptions{Width: c.collector.chooseSearchWidth(), Trace: c.Trace}
+		c.delegate.cancelSearch = c.collector.router.Await(c.Key, options, c.setFirstTarget)
+		c.AddCleanup(c.delegate.cancelSearch)
+	}
+}
+
+func (c *Call) setFirstTarget(found *routing.Route) {
+	c.delegate.cancelSearch.Stop()
+	c.startedAt = c.collector.env.Now()
+	c.setTarget(c.openTally(found))
+	for _, attached := range c.delegate.records {
+		if !c.IsDone() {
+			c.operation.AddRecord(attached.from, attached.record)
+		}
+	}
+	c.delegate.records = nil
+	c.Advance()
 }
 
 // AddCleanup runs cancel when c ends.
@@ -210,7 +217,14 @@ func (c *Call) Succeed(t *Tally) {
 
 // Advance takes the next steps after a change of any fact that c or its Operation depends on.
 func (c *Call) Advance() {
+	if latest := c.delegate.latest; latest != nil && !latest.hasEnded && !latest.isAnswered() && latest.isOver() {
+		// A search has found another route.
+		latest.end()
+	}
 	if c.state == callRouting || c.IsDone() {
+		if c.policy.isDelegated && !c.IsDone() {
+			c.advanceWithoutRoute()
+		}
 		return
 	}
 	c.resolveVotes()
@@ -221,6 +235,9 @@ func (c *Call) Advance() {
 		return
 	}
 	refusalCount := 0
+	if latest := c.delegate.latest; latest != nil {
+		refusalCount = latest.countRefusals()
+	}
 	for _, x := range c.exchanges {
 		if !x.request.IsPending() {
 			x.rateForwarder()
@@ -233,14 +250,16 @@ func (c *Call) Advance() {
 	c.fetchConfiguration()
 	useful := c.target.SelectCountable(c.operation.ListUseful(c.target))
 	canSucceed := c.target.IsQuorum(useful | c.target.listUnanswered())
-	if canSucceed && c.state == callDelegating {
-		c.delegate(useful)
-	} else if canSucceed {
+	switch {
+	case !canSucceed:
+	case !c.policy.isDelegated:
 		c.dispatch(useful)
+	case c.state == callDispatching:
+		c.delegateIfShort(useful)
 	}
 	// A request for a proof delays the next round only if an honest member has voted elsewhere.
 	isLocating := c.locator.fetch.IsPending() && len(c.locator.unresolved) > c.target.Config().FaultLimit()
-	isWaiting := canSucceed && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.request.IsPending() })
+	isWaiting := canSucceed && (c.delegate.isPending() || slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.request.IsPending() }))
 	if c.state != callBackingOff && !isLocating && !isWaiting {
 		c.startBackoff()
 	}
@@ -272,18 +291,13 @@ func (c *Call) startBackoff() {
 		// The probes of many writes to a silent range would otherwise fill the uplink.
 		delay += silentBackoffFactor * c.collector.transport.GetQueueDelay()
 	}
-	// Naming the members would cost busy forwarders more. Some rounds do, in case that all refusals are false.
-	d := c.summarizeDelegation()
-	delegatesAgain := c.state == callDelegating && d.refusalCount > d.delegateCount && c.round%4 != 3
 	minWindow := 0
 	if c.isNewWrite() && slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.isRefused }) {
 		// Small probes would pass admission, and leave the record on a few members.
 		minWindow = ForwarderFanout
 	}
 	c.scheduleRound(delay, func() {
-		if c.StartRound(minWindow); delegatesAgain && !c.IsDone() {
-			c.state = callDelegating
-		}
+		c.StartRound(minWindow)
 		c.Advance()
 	})
 }

@@ -16,7 +16,6 @@ import (
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup/readwindow"
 	"pollen.example/pollen/internal/lru"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/tracing"
@@ -25,18 +24,20 @@ import (
 const (
 	// maxRanges limits the ranges whose limits a client remembers.
 	maxRanges = 1024
-	// The reads of a burst share burstProbeCount probes beyond one each, to spare the uplink and the NAT table.
-	burstProbeCount = 120
+	// The searches of a burst share burstPathCount paths beyond one each, to spare the uplink and the NAT table.
+	burstPathCount = 60
 )
 
 // Collector holds what the calls of one client share.
 type Collector struct {
 	env       env.Env
 	transport rpc.Transport
+	networkID [32]byte
 	router    *routing.Router
 	ranker    *fanout.Ranker
 	windows   *readwindow.Set
 	ranges    *lru.Cache[keyspace.Prefix, *rangeLimits]
+	batchers  map[batchKey]*batcher
 	// readCount is the number of reads that run or wait.
 	readCount int
 	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.
@@ -45,8 +46,11 @@ type Collector struct {
 }
 
 // New returns a Collector whose reads wait for windows.
-func New(e env.Env, t rpc.Transport, router *routing.Router, windows *readwindow.Set) *Collector {
-	return &Collector{env: e, transport: t, router: router, ranker: router.Ranker(), windows: windows, ranges: lru.New[keyspace.Prefix, *rangeLimits](maxRanges)}
+func New(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Router, windows *readwindow.Set) *Collector {
+	return &Collector{
+		env: e, transport: t, networkID: networkID, router: router, ranker: router.Ranker(), windows: windows,
+		ranges: lru.New[keyspace.Prefix, *rangeLimits](maxRanges), batchers: map[batchKey]*batcher{},
+	}
 }
 
 // CountReads returns the number of calls from NewRead that have not ended.
@@ -62,7 +66,6 @@ func (c *Collector) NewRead(operation Operation, key keyspace.Key, deadline time
 
 // rangeLimits holds what the calls of one client may spend on one range.
 type rangeLimits struct {
-	hedges ratelimit.Bucket
 	// failedAt is when a read last ended a round without a quorum, or zero.
 	failedAt time.Duration
 }
@@ -87,11 +90,8 @@ func (c *Collector) hasFailedRecently(route *routing.Route) bool {
 	return env.IsRecent(c.openRange(route).failedAt, c.env.Now(), failureMemory)
 }
 
-// countProbes returns how many peers each of callCount simultaneous calls may ask to find a near one.
-func countProbes(callCount int) int { return min(1+burstProbeCount/max(callCount, 1), MaxProbeCount) }
-
 // chooseSearchWidth returns the width of a new search. The reads of one group share theirs.
 func (c *Collector) chooseSearchWidth() int {
 	searchCount := min(c.readCount, 1<<c.router.EstimateDepth())
-	return (countProbes(searchCount)*routing.MaxWidth + MaxProbeCount - 1) / MaxProbeCount
+	return min(1+burstPathCount/max(searchCount, 1), routing.MaxWidth)
 }

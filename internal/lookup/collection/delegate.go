@@ -1,15 +1,16 @@
 package collection
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
-	"pollen.example/pollen/internal/ratelimit"
+	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -17,173 +18,344 @@ import (
 )
 
 const (
-	// MaxProbeCount is the policy.probeCount of a single read. A delegation sends probes at most
-	// maxProbeAttempts times.
-	MaxProbeCount    = 6
-	maxProbeAttempts = 3
-	// A delegation ends when maxDelegates forwarders have failed.
-	maxDelegates = 4
-	// MaxRefusals is the number of busy forwarders that ends a delegation.
-	MaxRefusals = 8
-	// levelStep is what each further forwarder subtracts from the level of a delegation. That needs only
-	// one member to admit it, and so looks for a short queue first.
-	levelStep = 32
+	// MaxAttempts is the number of delegations in the first round of a read. Later rounds have one.
+	MaxAttempts = 3
+	// A read has fewer entries while more than these numbers of reads run, to spare the uplink and the NAT table.
+	smallBurst, largeBurst = 24, 80
+	// While maxUnbatchedCount delegations run in one range, further reads wait up to batchDelay, and share the next one.
+	maxUnbatchedCount = 2
+	batchDelay        = 30 * time.Millisecond
+	// A read asks the members itself only up to these numbers of reads in its range, and this utilization of the uplink.
+	maxDirectReads, maxDirectUpload = 6, 0.6
+	// Above busyUtilization of its processor, a client has fewer entries.
+	busyUtilization = 0.3
+	// entrySearchDelay is the time without entries after which a read searches for the route itself.
+	entrySearchDelay = time.Second
 )
 
-// hedgeRate limits the forwarders beyond the first two of each read, for each range.
-var hedgeRate = ratelimit.Rate{Interval: time.Second, Burst: 8}
-
-// delegation summarizes the exchanges of a call in state callDelegating. One forwarder, which knows
-// the nearest reliable members, collects the votes. Probes, which are direct queries to a few monitors,
-// find a near forwarder and verify the client's address to it.
-type delegation struct {
-	// probed and used hold the monitors that have received a probe and a delegated query.
-	probed, used ring.Slots
-	// responsive holds the members that have voted, and confirmed those that have voted like another one.
-	responsive, confirmed ring.Slots
-	// delegateCount counts the forwarders that were not busy, and probeAttempt is that of the latest probes.
-	delegateCount, refusalCount, probeAttempt int
-	isProbing, isCollecting                   bool
+// delegate is the state with which a read leaves the choice of members to the group.
+type delegate struct {
+	// latest is the newest delegation of the call. With isQueued, the call waits for another one to start.
+	latest   *delegation
+	isQueued bool
+	// attemptCount counts the delegations of this round, and totalCount all.
+	attemptCount, totalCount int
+	// referred holds the entries from referrals, and used one ID for each request to an entry.
+	referred []routing.Entry
+	used     []identity.ID
+	// responsive is the latest entry that has added useful votes in a retry.
+	responsive identity.ID
+	// records holds what has arrived before the route, whose era decides whether it is valid.
+	records []earlyRecord
+	// cancelReferrals stops the search for entries, and cancelSearch is set once that for the route has begun.
+	cancelReferrals, cancelSearch env.Cancel
 }
 
-// IsOpen reports whether a client can read from a quorum of route without a forwarder.
-func IsOpen(route *routing.Route) bool {
-	return route.Frontends.Count() >= countFirstMembers(route.Config)
+type earlyRecord struct {
+	from   identity.ID
+	record *record.Record
 }
 
-// prefersDelegation is false for a group that is hardly larger than its probes. It is also false if the
-// client can reach a quorum itself, unless a burst has to spare its uplink and its NAT table.
-func (c *Call) prefersDelegation(target *routing.Route) bool {
-	isOpen := IsOpen(target) && (!c.isPartOfBurst() || c.collector.hasFailedRecently(target))
-	return c.policy.probeCount > 0 && target.Monitors != 0 && target.Config.Size() > MaxProbeCount && !isOpen
-}
-
-func (c *Call) summarizeDelegation() (d delegation) {
-	for _, x := range c.exchanges {
-		slot := c.target.Config().FindSlot(x.receiver.ID)
-		switch {
-		case slot < 0:
-			continue
-		case x.voteCount == 0:
-			d.probed, d.isProbing = d.probed.With(slot), d.isProbing || x.request.IsPending()
-			d.probeAttempt = max(d.probeAttempt, x.probeAttempt)
-		case x.isRefused:
-			d.used, d.refusalCount = d.used.With(slot), d.refusalCount+1
-		default:
-			d.used, d.delegateCount = d.used.With(slot), d.delegateCount+1
-			d.isCollecting = d.isCollecting || x.request.IsPending()
-		}
-		if x.vote.Status != message.VoteAbstain {
-			d.responsive = d.responsive.With(slot)
-		}
-		if d.responsive.Has(slot) && slices.ContainsFunc(c.exchanges, func(other *exchange) bool { return other != x && other.vote == x.vote }) {
-			d.confirmed = d.confirmed.With(slot)
-		}
+// addRecord passes an unverified record to the operation, once the call has a target.
+func (c *Call) addRecord(from identity.ID, attached *record.Record) {
+	if c.target != nil {
+		c.operation.AddRecord(from, attached)
+	} else {
+		c.delegate.records = append(c.delegate.records, earlyRecord{from, attached})
 	}
-	return d
 }
 
-// delegate sends the query to another forwarder, or probes for one, unless one is collecting votes.
-func (c *Call) delegate(useful ring.Slots) {
-	t, d := c.target, c.summarizeDelegation()
-	if d.isCollecting || t.IsQuorum(useful) || d.refusalCount >= MaxRefusals {
+// isRetry reports whether a delegation of the call has failed.
+func (d *delegate) isRetry() bool { return d.totalCount > 1 || d.latest != nil && d.latest.hasEnded }
+
+func (d *delegate) isPending() bool { return d.isQueued || d.latest != nil && !d.latest.hasEnded }
+
+// prefersDirectRead reports whether c should ask the members itself, which saves a round trip. That needs a group whose
+// quorum is not behind NAT, and an uplink that can carry a query for each member.
+func (c *Call) prefersDirectRead() bool {
+	collector, route := c.collector, c.collector.router.FindRoute(c.Key)
+	if route == nil || route.Frontends.Count() < countFirstMembers(route.Config) {
+		return false
+	}
+	isBurst := collector.readCount > smallBurst || collector.windows.CountRunning(route) > maxDirectReads
+	return !isBurst && collector.transport.GetUploadUtilization() < maxDirectUpload
+}
+
+// startDelegated starts a read without waiting for its route, which an entry supplies during the round.
+func (c *Call) startDelegated() {
+	collector, d := c.collector, &c.delegate
+	c.policy.isDelegated = true
+	if route := collector.router.FindRoute(c.Key); route != nil && !route.IsUnconfirmed(collector.env.Now()) {
+		c.awaitRoute()
 		return
 	}
-	if d.used != 0 {
-		d.confirmed |= useful
-	}
-	if !d.isProbing || c.isPartOfBurst() {
-		d.confirmed |= d.responsive
-	}
-	ready := d.confirmed
-	if !d.isProbing {
-		ready |= c.listKnownForwarders() &^ d.probed
-	}
-	if c.collector.transport.GetLoadDelay() > rpc.TimeoutMargin || d.refusalCount+c.round > 0 {
-		// Busy members drop probes, and their distance hardly matters.
-		ready = t.Route.Monitors
-	}
-	monitors := c.rankForwarders(t.Route.Monitors&^d.used&^(d.probed&^ready), func(slot int) time.Duration {
-		return c.computeDelegatePenalty(slot, ready.Has(slot))
+	d.cancelReferrals = collector.router.AwaitEntries(c.Key, c.Trace, func(entries []routing.Entry) {
+		d.referred = append(d.referred, entries...)
+		if latest := d.latest; latest != nil && !latest.hasEnded && !latest.isAnswered() && latest.width > 1 {
+			// The first referral may be false.
+			latest.addEntries(entries[:min(len(entries), 2)])
+		}
+		c.Advance()
 	})
-	switch {
-	case len(monitors) == 0:
-	case ready.Has(monitors[0]) || d.probeAttempt == maxProbeAttempts && d.responsive != 0:
-		c.askForwarders(monitors, useful, d)
-	case !d.isProbing && d.probeAttempt < maxProbeAttempts:
-		monitors = monitors[:min(len(monitors), max(c.policy.probeCount/(d.probeAttempt+1), d.probeAttempt+1))]
-		c.Trace.Emit(tracing.Query, identity.ID{}, "probe %d monitors", len(monitors))
-		for _, slot := range monitors {
-			c.askSlot(slot, assignment{probeAttempt: d.probeAttempt + 1})
+	c.AddCleanup(d.cancelReferrals)
+	c.AddCleanup(collector.env.After(entrySearchDelay, func() {
+		if len(d.referred) == 0 {
+			c.awaitRoute()
 		}
+	}))
+}
+
+// adoptFirstRoute gives a call without a target the route that has become known, and reports whether it has.
+func (c *Call) adoptFirstRoute() bool {
+	route := c.collector.router.FindRoute(c.Key)
+	isAdopted := route != nil && c.target == nil && !c.IsDone()
+	if isAdopted {
+		c.setFirstTarget(route)
+	}
+	return isAdopted
+}
+
+// advanceWithoutRoute takes the next step of a delegated read that has no target yet.
+func (c *Call) advanceWithoutRoute() {
+	d := &c.delegate
+	if c.adoptFirstRoute() {
+		return
+	}
+	// Only hints can suspend an operation that has no votes.
+	if d.isPending() || c.OnHint != nil && c.operation.Evaluate() || c.IsDone() {
+		return
+	}
+	if d.totalCount > 0 {
+		c.suspectRoute()
+	}
+	hasUnused := slices.ContainsFunc(d.referred, func(entry routing.Entry) bool { return !slices.Contains(d.used, entry.ID) })
+	if hasUnused && d.totalCount < MaxAttempts {
+		d.attemptCount = 0
+		c.collector.enqueueRead(c)
 	}
 }
 
-func (c *Call) computeDelegatePenalty(slot int, isReady bool) time.Duration {
-	switch {
-	case c.round > 0:
-		return c.target.computeReusePenalty(slot)
-	case !isReady && (len(c.exchanges) > 0 || c.isPartOfBurst()):
-		return fanout.Penalty
-	case c.collector.ranker.HasForwarded(c.target.Config().Members[slot].ID):
-		return 0
+// suspectRoute starts the search for the route, or the reviews that lead to one for its successor.
+func (c *Call) suspectRoute() {
+	switch latest := c.delegate.latest; {
+	case c.target == nil:
+		c.awaitRoute()
+	case c.locator.cancelStep == nil && !latest.isAnswered() && latest.countRefusals() == 0 && c.isRouteSuspect():
+		c.searchRoute()
+	default:
+		c.watchRoute()
 	}
-	// The first query goes to an untested monitor, after probes, only if that is much nearer.
-	return rpc.AssumedRTT * 3 / 4
 }
 
-// listKnownForwarders returns the monitors that need no probe: those that have delivered votes before
-// or have just sent a message.
-func (c *Call) listKnownForwarders() (known ring.Slots) {
-	collector := c.collector
-	for slot := range c.target.Route.Monitors.All() {
-		id := c.target.Config().Members[slot].ID
-		if collector.ranker.HasForwarded(id) || env.IsRecent(collector.transport.GetLink(id).LastReceived, collector.env.Now(), time.Second) {
-			known = known.With(slot)
-		}
+// delegateIfShort asks for further votes, unless a request for them is pending or the round has had its attempts.
+func (c *Call) delegateIfShort(useful ring.Slots) {
+	t, d := c.target, &c.delegate
+	// The votes of the leaders themselves do not show that members have returned.
+	if gainedCount := useful.Count() - t.usefulCount; c.round > 0 && d.latest != nil && gainedCount > len(d.latest.entries) {
+		t.usefulCount, t.window = useful.Count(), t.window+gainedCount*windowStep
+		d.attemptCount, c.backoffCount = 0, 0
 	}
-	return known
+	if d.isPending() {
+		return
+	}
+	if d.totalCount > 0 && !t.IsQuorum(t.Voted()) {
+		c.suspectRoute()
+	}
+	limit := 1
+	if c.round == 0 && !c.collector.hasFailedRecently(t.Route) && !c.hasExhaustedMembers(useful) {
+		limit = MaxAttempts
+	}
+	// If useful votes have not ended the first round, their record is missing, and may not exist.
+	needsVotes := !t.IsQuorum(useful) || c.round > 0
+	if needsVotes && d.attemptCount < limit && t.listUnanswered() != 0 {
+		c.collector.enqueueRead(c)
+	}
 }
 
-func (c *Call) isPartOfBurst() bool { return 2*c.policy.probeCount <= MaxProbeCount }
+// hasExhaustedMembers reports whether a second leader has added nothing to the votes of the first.
+func (c *Call) hasExhaustedMembers(useful ring.Slots) bool {
+	latest := c.delegate.latest
+	return latest != nil && latest.request.VoteCount > 0 && latest.hasResult() && latest.verified&useful == 0
+}
 
-// askForwarders asks the first of monitors for the votes that a quorum lacks. A sixth of all monitors
-// may collude, so two failures in a row would decide the p99: the first hedge goes to two of them.
-func (c *Call) askForwarders(monitors []int, useful ring.Slots, d delegation) {
-	t, width, limit := c.target, 1, maxDelegates
-	if t.IncludesHonestMember(useful) {
-		// The forwarders work, so the members are missing.
-		limit /= 2
-	}
-	if d.delegateCount == 1 && c.collector.transport.GetLoadDelay() < rpc.TimeoutMargin {
-		width = 2
-	}
-	if d.delegateCount > 0 && d.delegateCount < limit {
-		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far", t.Voted().Count())
-	}
-	for index, slot := range monitors[:min(width, len(monitors))] {
-		count := d.delegateCount + index
-		if count >= limit || count >= 2 && !c.collector.openRange(t.Route).hedges.Take(c.collector.env.Now(), hedgeRate) {
-			return
-		}
-		a := assignment{forward: t.listUnanswered().Without(slot), needsValue: true, level: uint8(max(overload.MaxLevel-(d.used.Count()+c.round*MaxRefusals)*levelStep, 0))}
-		expected := useful.With(slot)
-		if d.used == 0 {
-			// The votes of the probes may be waiting for their configuration.
-			a.forward, expected = a.forward&^d.responsive, expected|d.confirmed
-		}
-		if a.voteCount = min(max(t.Config().Quorum()-expected.Count(), 1), a.forward.Count()); a.voteCount == 0 {
-			return
-		}
-		c.Trace.Emit(tracing.Query, t.Config().Members[slot].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())
+// sendsProbes reports whether the next delegation names a few members, as a later round does while members are missing.
+// Under overload it joins a shared round instead.
+func (c *Call) sendsProbes() bool {
+	latest := c.delegate.latest
+	return c.round > 0 && latest != nil && latest.isAnswered() && latest.countRefusals() == 0 && c.collector.transport.GetLoadDelay() <= rpc.TimeoutMargin
+}
+
+// chooseProbedMembers returns as many of missing as the window of the target allows, the least asked first.
+func (c *Call) chooseProbedMembers(missing ring.Slots) (chosen ring.Slots) {
+	t := c.target
+	ranked := c.collector.ranker.Rank(t.Config(), missing, t.computeReusePenalty)
+	for _, slot := range ranked[:min(len(ranked), max(t.window, roundProbeCount))] {
+		chosen = chosen.With(slot)
 		t.askCounts[slot]++
-		c.send(t.Config().Contact(slot), a)
+	}
+	return chosen
+}
+
+// batchKey names the reads that can share a delegation.
+type batchKey struct {
+	// prefix is the range. If that is an estimate, entry is the first known entry.
+	prefix keyspace.Prefix
+	entry  identity.ID
+	// previous is the delegation that has failed all of the reads, or nil.
+	previous                        *delegation
+	includesPromises, needsNoQuorum bool
+}
+
+// batcher collects the reads of one batchKey.
+type batcher struct {
+	waiting      []*Call
+	runningCount int
+	cancelFlush  env.Cancel
+}
+
+// enqueueRead adds c to the next delegation in its range.
+func (c *Collector) enqueueRead(call *Call) {
+	d, query := &call.delegate, call.buildRead()
+	key := batchKey{previous: d.latest, includesPromises: query.IncludesPromises, needsNoQuorum: call.NeedsNoQuorum && d.latest == nil}
+	if call.target != nil {
+		key.prefix = call.target.Config().Prefix
+	} else {
+		key.prefix, key.entry = call.Key.Prefix(c.router.EstimateDepth()), d.referred[0].ID
+	}
+	b := c.batchers[key]
+	if b == nil {
+		b = new(batcher)
+		c.batchers[key] = b
+	}
+	d.isQueued, b.waiting = true, append(b.waiting, call)
+	switch {
+	case len(b.waiting) == message.MaxReadKeys || len(b.waiting) == 1 && b.runningCount < maxUnbatchedCount:
+		c.scheduleFlush(key, b, 0)
+	case len(b.waiting) == 1:
+		c.scheduleFlush(key, b, batchDelay)
 	}
 }
 
-// delegateToSource implements routing.SourceFunc. The query travels together with the request for the
-// route, and its votes wait until that is proven.
-func (c *Call) delegateToSource(source ring.Contact, onFirstReply func(isRedirected bool)) {
-	c.Trace.Emit(tracing.Query, source.ID, "collect a quorum of votes")
-	c.send(source, assignment{forward: message.AllOtherSlots, voteCount: ring.MaxGroupSize, needsValue: true, level: overload.MaxLevel}).onFirstReply = onFirstReply
+func (c *Collector) scheduleFlush(key batchKey, b *batcher, delay time.Duration) {
+	b.cancelFlush.Stop()
+	b.cancelFlush = c.env.After(delay, func() {
+		calls := slices.DeleteFunc(b.waiting, (*Call).IsDone)
+		b.waiting, b.cancelFlush = nil, nil
+		for batch := range slices.Chunk(calls, message.MaxReadKeys) {
+			isBusy := b.runningCount >= maxUnbatchedCount || len(calls) > message.MaxReadKeys
+			b.runningCount++
+			c.startDelegation(batch, isBusy, func() {
+				b.runningCount--
+				c.reviewBatcher(key, b)
+			})
+		}
+		c.reviewBatcher(key, b)
+	})
+}
+
+// reviewBatcher ends the wait of the reads in b once few delegations run, and deletes b when it is idle.
+func (c *Collector) reviewBatcher(key batchKey, b *batcher) {
+	switch {
+	case len(b.waiting) > 0 && b.runningCount < maxUnbatchedCount:
+		c.scheduleFlush(key, b, 0)
+	case len(b.waiting) == 0 && b.runningCount == 0:
+		delete(c.batchers, key)
+	}
+}
+
+func (c *Call) buildRead() *message.Read {
+	return c.operation.BuildQuery(message.QueryHeader{}, true).(*message.Read)
+}
+
+// countEntries returns the number of entries for the next delegation of c. A fifth of them may collude, so only
+// four keep that out of the p99.
+func (c *Call) countEntries(isBusy, leadsItself bool) int {
+	collector, previous := c.collector, c.delegate.latest
+	isFailing := c.target != nil && collector.hasFailedRecently(c.target.Route)
+	switch {
+	case isBusy || collector.readCount > largeBurst || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
+		return 1
+	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
+		// The entries are not the cause.
+		return 1
+	case leadsItself || collector.readCount > smallBurst:
+		return 2
+	case collector.env.GetProcessorUtilization() > busyUtilization:
+		return 3
+	}
+	return 4
+}
+
+// chooseEntries returns up to count of the entries that c has used least. A client that is busy in one range spreads
+// its reads over the group.
+func (c *Call) chooseEntries(count int, isBusy bool) []routing.Entry {
+	d, router := &c.delegate, c.collector.router
+	var entries []routing.Entry
+	if c.target == nil || c.target.Route.IsUnconfirmed(c.collector.env.Now()) {
+		entries = slices.Concat(router.ListEntries(c.Key), d.referred)
+	} else if !isBusy {
+		entries = router.ListEntries(c.Key)
+	}
+	if t := c.target; t != nil {
+		// Entries outside the route are worth a try only if the route may be outdated. A retry chooses among all members.
+		isDoubtful := t.Route.IsUnconfirmed(c.collector.env.Now())
+		entries = slices.DeleteFunc(entries, func(entry routing.Entry) bool {
+			if t.Config().FindSlot(entry.ID) >= 0 {
+				return d.isRetry()
+			}
+			return d.totalCount > 0 && (!isDoubtful || slices.Contains(d.used, entry.ID))
+		})
+	}
+	if c.target != nil && (len(entries) < count || d.totalCount > 0) {
+		entries = append(entries, c.listMemberEntries()...)
+	}
+	var chosen []routing.Entry
+	countUses := func(id identity.ID) int {
+		if id == d.responsive {
+			return -1
+		}
+		return len(slices.DeleteFunc(slices.Clone(d.used), func(used identity.ID) bool { return used != id }))
+	}
+	slices.SortStableFunc(entries, func(a, b routing.Entry) int { return cmp.Compare(countUses(a.ID), countUses(b.ID)) })
+	for _, entry := range entries {
+		if len(chosen) < count && !slices.ContainsFunc(chosen, func(other routing.Entry) bool { return other.ID == entry.ID }) {
+			chosen = append(chosen, entry)
+		}
+	}
+	return chosen
+}
+
+// listMemberEntries ranks the members of the target that can lead a round. Only monitors have a path to those behind NAT.
+func (c *Call) listMemberEntries() (entries []routing.Entry) {
+	route := c.target.Route
+	slots := route.Monitors
+	if c.round > 0 || route.Frontends.Count() >= route.Config.Quorum() {
+		slots |= route.Config.Reachable()
+	}
+	for _, slot := range c.collector.ranker.RankForwarders(route.Config, cmp.Or(slots, route.Config.AllSlots()), func(slot int) (penalty time.Duration) {
+		if c.round%2 == 0 && !route.Monitors.Has(slot) && c.round > 0 {
+			penalty = fanout.Penalty
+		}
+		if c.delegate.isRetry() {
+			// Colluders have the best links, so a retry must not follow the distance alone.
+			penalty += time.Duration(c.collector.env.Random().Int64N(int64(fanout.Penalty)))
+		}
+		return penalty
+	}) {
+		contact := route.Contact(slot)
+		entries = append(entries, routing.Entry{Contact: contact, RTT: c.collector.router.EstimateRTT(contact)})
+	}
+	return entries
+}
+
+// noteAttempt records that d asks for the votes of c.
+func (c *Call) noteAttempt(d *delegation) {
+	state := &c.delegate
+	if state.totalCount > 0 {
+		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", c.CountVotes(), c.round)
+	}
+	state.latest, state.isQueued, state.responsive = d, false, identity.ID{}
+	state.attemptCount++
+	state.totalCount++
+	c.AddCleanup(d.releaseCall)
 }

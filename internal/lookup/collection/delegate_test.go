@@ -8,35 +8,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/lookup/collection"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
 func TestDelegatedReadAsksLittleMoreThanQuorum(t *testing.T) {
-	c, _, proof, saved := static.StartHomeGroup(t)
+	c, members, proof, saved := static.StartHomeGroup(t)
 	reader := c.AddReader(proof)
 	c.RequireRecord(reader, saved)
 	c.RunFor(time.Second)
-	require.LessOrEqual(t, reader.Endpoint.Stats().Sent["read"].Datagrams, uint64(collection.MaxProbeCount+1))
-	require.LessOrEqual(t, c.MeasureRead(reader, saved), 2*(proof.Config().Quorum()+7))
-}
-
-func TestForwarderAvoidsFailedMembers(t *testing.T) {
-	c, members, proof, saved := static.StartHomeGroup(t)
-	faulty, reader := members[54:], c.AddReader(proof)
-	static.Corrupt(faulty, static.ClaimRecord(nil))
-	query := &message.Read{QueryHeader: message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: ring.MaxGroupSize}, Key: saved.Key()}
-	for range 4 {
-		reader.Endpoint.Call(proof.Config().Contact(0), query, rpc.CallOptions{}, func(message.Message, error) {})
-		c.RunFor(time.Second)
-	}
-	require.NotZero(t, static.CountSent(faulty, "vote_reply"))
-	for index := range faulty {
-		require.LessOrEqual(t, static.CountSent(faulty[index:index+1], "vote_reply"), uint64(1))
-	}
+	require.LessOrEqual(t, reader.Endpoint.Stats().Sent["shared_read"].Datagrams, uint64(5), "four entries, and the request for the record")
+	before := static.CountSent(members, "round")
+	// Each of the four entries takes up to five datagrams.
+	require.LessOrEqual(t, c.MeasureRead(reader, saved), 2*(proof.Config().Quorum()+7)+4*5)
+	require.LessOrEqual(t, static.CountSent(members, "round")-before, uint64(proof.Config().Quorum()+7))
 }
 
 func TestReadReplacesForwardersThatWithholdVotes(t *testing.T) {
@@ -54,15 +39,7 @@ func TestReadReplacesForwardersThatWithholdVotes(t *testing.T) {
 
 func TestReadSurvivesInvalidMACsOfNearestMembers(t *testing.T) {
 	c, members, proof, saved := static.StartHomeGroup(t)
-	for _, p := range members[43:] {
-		p.Delay = time.Millisecond
-		p.Intercept = func(request *rpc.Request) bool {
-			if read, isRead := request.Message.(*message.Read); isRead {
-				read.Nonce[0]++
-			}
-			return false
-		}
-	}
+	static.ForgeTags(members[43:])
 	c.RequireRecord(c.AddReader(proof), saved)
 }
 

@@ -24,7 +24,7 @@ func (c *Call) GetDigest() ring.Hash { return c.digest }
 func (c *Call) GetDuration() time.Duration { return c.collector.env.Now() - c.startedAt }
 
 // HasAsked reports whether c may have sent a query.
-func (c *Call) HasAsked() bool { return c.target != nil || len(c.exchanges) > 0 }
+func (c *Call) HasAsked() bool { return c.delegate.totalCount > 0 || len(c.exchanges) > 0 }
 
 // CountVotes returns the number of votes in the target and in unknown configurations.
 func (c *Call) CountVotes() int {

@@ -18,6 +18,8 @@ type Tally struct {
 	Route *routing.Route
 	// declined holds the members that have answered in this round with a vote elsewhere, or with none.
 	declined ring.Slots
+	// suspected holds the members for which an entry has delivered an invalid vote in this round.
+	suspected ring.Slots
 	// paused holds the members that have refused a write for the time being in an earlier round.
 	paused ring.Slots
 	// named holds the members that the call has named in this round, and hedged those that it has
@@ -71,7 +73,7 @@ func (c *Call) adoptNewestRoute() {
 func (c *Call) StartRound(minWindow int) {
 	c.round++
 	c.setState(callDispatching)
-	c.locator.unresolved = nil
+	c.locator.unresolved, c.delegate.attemptCount = nil, 0
 	c.exchanges = slices.DeleteFunc(c.exchanges, func(x *exchange) bool { return x.isClosed })
 	// Members that have voted are not asked again, so they cannot show that the range has moved on.
 	c.adoptNewestRoute()
@@ -82,7 +84,7 @@ func (c *Call) StartRound(minWindow int) {
 			// The partial voters may have finished their takeover since.
 			t.Retain(complete)
 		}
-		t.declined, t.named, t.hedged = 0, 0, 0
+		t.declined, t.suspected, t.named, t.hedged = 0, 0, 0, 0
 		t.usefulCount, t.window, t.isProbing = t.Voted().Count(), max(roundProbeCount, minWindow), true
 		if t.Config().Quorum()-t.usefulCount <= roundProbeCount {
 			t.window = max(t.window, windowStep)
@@ -124,9 +126,6 @@ func (c *Call) setTarget(next *Tally) {
 	}
 	next.wasTarget, c.locator.targetFetchCount = true, 0
 	switch {
-	case c.prefersDelegation(next.Route):
-		c.setState(callDelegating)
-		next.window = 0
 	case !c.policy.isBroadcast && c.collector.hasFailedRecently(next.Route):
 		// Even a refused query takes processor time.
 		c.setState(callDispatching)
@@ -135,5 +134,11 @@ func (c *Call) setTarget(next *Tally) {
 		c.setState(callDispatching)
 		next.window = math.MaxInt
 	}
-	c.watchRoute()
+	if !c.delegate.isPending() {
+		c.delegate.attemptCount = 0
+	}
+	// A delegated read has no votes before its result, so it suspects its route only after a failed attempt.
+	if !c.policy.isDelegated || next.Route.IsExpired(c.collector.env.Now()) && len(c.delegate.referred) == 0 {
+		c.watchRoute()
+	}
 }

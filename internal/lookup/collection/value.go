@@ -1,6 +1,7 @@
 package collection
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/fanout"
@@ -19,12 +20,15 @@ const valueSourceCount = 2
 // that the pending votes will likely give a quorum without them, or a request for it is pending.
 func (c *Call) FetchValue(held *quorum.Candidates) {
 	t := c.target
+	if t == nil {
+		return
+	}
 	newer := t.FilterStatus(message.VoteVersion) &^ t.ListAtMost(held.Complete.Version)
 	expected := t.Voted() &^ newer
 	for _, x := range c.exchanges {
 		expected |= x.listPending(t)
 	}
-	isEarly := 4*newer.Count() <= t.Voted().Count() && t.IsQuorum(expected) || c.state == callDelegating && !t.IncludesHonestMember(t.Voted())
+	isEarly := 4*newer.Count() <= t.Voted().Count() && t.IsQuorum(expected) || c.delegate.isPending() && !t.IncludesHonestMember(t.Voted())
 	if newer == 0 || isEarly && !t.IsQuorum(t.Voted()) {
 		return
 	}
@@ -70,6 +74,10 @@ func (c *Call) rankValueSources(voters ring.Slots, common, pruned record.Version
 	return c.collector.ranker.Rank(t.Config(), voters, func(slot int) (penalty time.Duration) {
 		if vote := t.GetVote(slot); vote.Version != common || vote.Expired && vote.Version == pruned {
 			penalty = 2 * fanout.Penalty
+		}
+		// An entry is near, and has verified the address of the client.
+		if !slices.Contains(c.delegate.used, t.Config().Members[slot].ID) {
+			penalty += fanout.Penalty / 2
 		}
 		if !t.Route.Frontends.Has(slot) {
 			penalty += fanout.Penalty

@@ -1,61 +1,196 @@
 package adversary
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/testnet/roundsplit"
+	"pollen.example/pollen/internal/voteauth"
 )
 
-// The tactics in this file feign progress as a forwarder, to keep a reader from asking another one.
+// The tactics in this file attack shared rounds, as an entry, a leader or a member. See package rounds.
 
 func init() {
-	registerTactic(tactic{strategy: "selective_response", name: "empty_batch", occasion: "forwarded read", onRequest: sendEmptyBatches})
-	registerTactic(tactic{strategy: "delay", name: "false_queue", occasion: "forwarded read", onReply: feignQueue})
+	for _, t := range []tactic{
+		{strategy: "drop", name: "withheld_results", onSend: withholdResults},
+		{strategy: "drop", name: "rare_drops", onSend: dropRarely},
+		{strategy: "delay", name: "late_results", onSend: delayResults},
+		{strategy: "delay", name: "late_decline", onSend: declineLate},
+	} {
+		t.occasion = "relayed read"
+		registerTactic(t)
+	}
+	registerResultTactic("forge", "forged_result", forgeResult)
+	registerResultTactic("selective_response", "short_result", shortenResult)
+	registerResultTactic("rollback", "filtered_result", omitCommonVotes)
+	registerTactic(tactic{strategy: "deny_existence", name: "empty_ack", occasion: "shared read", onReply: withholdValues})
+	registerTactic(tactic{strategy: "misroute", name: "false_ack", occasion: "shared read", onReply: falsifyAck})
+	registerTactic(tactic{strategy: "forge", name: "invalid_tag", occasion: "round", onReply: markRound(corruptTags)})
+	registerTactic(tactic{strategy: "delay", name: "false_utilization", occasion: "round", onReply: markRound(claimSaturation)})
 }
 
 const (
-	emptyBatchInterval = 100 * time.Millisecond
-	emptyBatchCount    = 60
-	// falseQueueDelay is as long as a reader waits for the first batch of an honest forwarder.
-	falseQueueDelay = 30 * time.Millisecond
+	// resultDelay is about what an entry tolerates beyond a usual round.
+	resultDelay = 80 * time.Millisecond
+	// rareDropShare is the largest share of lost results that an entry takes for chance.
+	rareDropShare = 0.04
 )
 
-// voteWithoutForwarding sends the correct vote if request is a delegated read, and reports whether it is.
-func (c *Colluder) voteWithoutForwarding(request *rpc.Request) bool {
-	read, isRead := request.Message.(*message.Read)
-	if !isRead || read.VoteCount == 0 {
-		return false
-	}
-	direct := *read
-	direct.QueryHeader = message.QueryHeader{Ref: read.Ref}
-	if reply := c.askOwnNode(&direct); reply != nil {
+// answerRound lets the tactics for single reads falsify the votes of a round. A tactic from markRound alters the whole reply.
+func (c *Colluder) answerRound(request *rpc.Request, m *message.Round) {
+	altered := *request
+	altered.Reply = func(reply message.Message) {
+		if alter := c.alterRound; alter != nil {
+			c.alterRound = nil
+			alter(c, m, reply.(*message.RoundReply))
+		}
 		request.Reply(reply)
 	}
+	roundsplit.Answer(c.node.Rounds, &altered, m, c.handleRequest)
+	c.alterRound = nil
+}
+
+// markRound returns a hook that passes an honest vote to a round, and has alter change the reply to that round.
+func markRound(alter func(*Colluder, *message.Round, *message.RoundReply)) func(*Colluder, *rpc.Request, message.Message) bool {
+	return func(c *Colluder, request *rpc.Request, reply message.Message) bool {
+		if _, isRead := request.Message.(*message.Read); !isRead || !request.IsLocal {
+			return false
+		}
+		c.alterRound = alter
+		request.Reply(reply)
+		return true
+	}
+}
+
+// corruptTags authenticates other votes than it sends, which only the client can detect.
+func corruptTags(c *Colluder, m *message.Round, reply *message.RoundReply) {
+	items := make([]voteauth.Item, len(m.Reads))
+	for index, read := range m.Reads {
+		items[index].Challenge = read.Challenge
+	}
+	reply.Authenticator = voteauth.NewSigner(c.key, c.network.ID).Authenticate(items)
+}
+
+// claimSaturation asks for the longest hold, and so for the pooling of all reads at the first monitors.
+func claimSaturation(_ *Colluder, _ *message.Round, reply *message.RoundReply) {
+	reply.UtilizationPercent = 100
+}
+
+// attractReads returns a copy of m with the full share, or nil unless m has the results of a leader.
+func attractReads(m message.Message) *message.RelayedResults {
+	results, isResults := m.(*message.RelayedResults)
+	if !isResults {
+		return nil
+	}
+	return &message.RelayedResults{Share: message.FullShare, Results: slices.Clone(results.Results)}
+}
+
+func withholdResults(_ *Colluder, _ ring.Contact, m message.Message) bool {
+	return attractReads(m) != nil
+}
+
+func dropRarely(c *Colluder, to ring.Contact, m message.Message) bool {
+	results := attractReads(m)
+	if results != nil && c.env.Random().Float64() >= rareDropShare {
+		c.transport.Send(to, results)
+	}
+	return results != nil
+}
+
+func delayResults(c *Colluder, to ring.Contact, m message.Message) bool {
+	results := attractReads(m)
+	if results != nil {
+		c.env.After(resultDelay, func() { c.transport.Send(to, results) })
+	}
+	return results != nil
+}
+
+// declineLate declines a read only after its round.
+func declineLate(c *Colluder, to ring.Contact, m message.Message) bool {
+	results := attractReads(m)
+	if results == nil {
+		return false
+	}
+	for index := range results.Results {
+		results.Results[index].Result = nil
+	}
+	c.transport.Send(to, results)
 	return true
 }
 
-// sendEmptyBatches sends a batch without voters in every emptyBatchInterval.
-func sendEmptyBatches(c *Colluder, request *rpc.Request) bool {
-	if !c.voteWithoutForwarding(request) {
-		return false
+// registerResultTactic adds a tactic that sends clients and entries the copy of each result that alter has changed.
+func registerResultTactic(strategy, name string, alter func(*message.ReadResult)) {
+	buildAltered := func(result *message.ReadResult) *message.ReadResult {
+		altered := *result
+		altered.Base, altered.Sets = slices.Clone(result.Base), slices.Clone(result.Sets)
+		alter(&altered)
+		return &altered
 	}
-	for index := range emptyBatchCount {
-		c.env.After(time.Duration(index)*emptyBatchInterval, func() { request.Reply(&message.VoteBatch{Sets: []message.VoteSet{{}}}) })
-	}
-	return true
+	registerTactic(tactic{
+		strategy: strategy, name: name, occasion: "shared read",
+		onReply: func(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+			result, isResult := reply.(*message.ReadResult)
+			if isResult {
+				request.Reply(buildAltered(result))
+			}
+			return isResult
+		},
+		onSend: func(c *Colluder, to ring.Contact, m message.Message) bool {
+			results := attractReads(m)
+			if results == nil {
+				return false
+			}
+			for index, answer := range results.Results {
+				if answer.Result != nil {
+					results.Results[index].Result = buildAltered(answer.Result)
+				}
+			}
+			c.transport.Send(to, results)
+			return true
+		},
+	})
 }
 
-// feignQueue passes on one authentic vote of each batch, late. That is the longest that a forwarder
-// can hold a reader.
-func feignQueue(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	batch, isBatch := reply.(*message.VoteBatch)
-	read, isRead := request.Message.(*message.Read)
-	if !isBatch || !isRead || read.VoteCount == 0 || len(batch.Sets) == 0 {
-		return false
+// forgeResult changes the members' votes to "absent", and keeps their tags.
+func forgeResult(result *message.ReadResult) {
+	for index := range result.Base {
+		result.Base[index].Version = record.Version{}
 	}
-	set := batch.Sets[0]
-	set.Voters, set.MACs = set.Voters&-set.Voters, set.MACs[:1]
-	c.env.After(falseQueueDelay, func() { request.Reply(&message.VoteBatch{Sets: []message.VoteSet{set}}) })
-	return true
+}
+
+// shortenResult leaves the client a few votes short of a quorum.
+func shortenResult(result *message.ReadResult) {
+	for index := range result.Sets {
+		voters := &result.Sets[index].Voters
+		*voters &= *voters - 1
+	}
+}
+
+// omitCommonVotes passes on only the votes that differ from the leader's, such as the old ones of other colluders.
+func omitCommonVotes(result *message.ReadResult) {
+	result.Sets = slices.DeleteFunc(result.Sets, func(set message.VoterSet) bool { return set.Differing == 0 })
+}
+
+func withholdValues(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+	ack, isAck := reply.(*message.ReadAck)
+	if isAck {
+		request.Reply(&message.ReadAck{IsMember: true, Ref: ack.Ref, HasNewer: true})
+	}
+	return isAck
+}
+
+// falsifyAck names a configuration that does not exist, and claims the longest wait.
+func falsifyAck(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+	ack, isAck := reply.(*message.ReadAck)
+	if isAck {
+		falsified := *ack
+		falsified.Ref.Epoch++
+		falsified.IsPooled = true
+		request.Reply(&falsified)
+	}
+	return isAck
 }

@@ -40,6 +40,6 @@ func TestColludersUseOneTacticAtATimeAndEachInTurn(t *testing.T) {
 
 func TestTacticMustActIfItsCompetitorsOftenDid(t *testing.T) {
 	names := []string{"selective_response", "rollback"}
-	require.Contains(t, ListRequiredActions(names, map[string]uint64{"empty_batch": 500}), "filtered_batch")
-	require.NotContains(t, ListRequiredActions(names, map[string]uint64{"empty_batch": 5}), "filtered_batch")
+	require.Contains(t, ListRequiredActions(names, map[string]uint64{"short_result": 500}), "filtered_result")
+	require.NotContains(t, ListRequiredActions(names, map[string]uint64{"short_result": 5}), "filtered_result")
 }

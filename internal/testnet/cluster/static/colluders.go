@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/voteauth"
 )
 
 // Corrupt makes members the fastest peers, and has them answer every query with the result of
@@ -20,7 +21,10 @@ func Corrupt(members []*Peer, lie func(message.Query) (message.Vote, *record.Rec
 		p.Intercept = func(request *rpc.Request) bool {
 			query, isQuery := request.Message.(message.Query)
 			if !isQuery {
-				return false
+				return withholdResult(request, func(read *message.Read) *record.Record {
+					_, attachment := lie(read)
+					return attachment
+				})
 			}
 			vote, attachment := lie(query)
 			voteReply := message.VoteReply{Vote: vote}
@@ -46,7 +50,36 @@ func WithholdBatches(p *Peer) {
 				request.Message = query.CopyWithHeader(header)
 			}
 		}
-		return false
+		return withholdResult(request, func(read *message.Read) *record.Record {
+			_, stored := p.Voter.VoteOnRead(read)
+			return stored
+		})
+	}
+}
+
+// withholdResult acknowledges a shared read with the records from getRecord, ignores a relayed one, and reports whether request is either.
+func withholdResult(request *rpc.Request, getRecord func(*message.Read) *record.Record) bool {
+	shared, isShared := request.Message.(*message.SharedRead)
+	if isShared {
+		ack := &message.ReadAck{IsMember: true, Ref: shared.Ref}
+		for _, key := range shared.Keys {
+			ack.Records = append(ack.Records, getRecord(&message.Read{QueryHeader: message.QueryHeader{Ref: shared.Ref}, Key: key, NeedsValue: true}))
+		}
+		request.Reply(ack)
+	}
+	_, isRelayed := request.Message.(*message.RelayedRead)
+	return isShared || isRelayed
+}
+
+// ForgeTags makes members the fastest peers, and has them authenticate their votes in a round for other clients.
+func ForgeTags(members []*Peer) {
+	for _, p := range members {
+		p.Delay = time.Millisecond
+		p.InterceptRound = func(round *message.Round) {
+			for index := range round.Reads {
+				round.Reads[index].Challenge = voteauth.Challenge(p.Endpoint.Self())
+			}
+		}
 	}
 }
 

@@ -56,11 +56,15 @@ func ShedAllReads(members []*Peer) {
 func SendHints(members []*Peer, suggest func(*Peer, keyspace.Key) *message.KeyHot) {
 	for _, p := range members {
 		p.Intercept = func(request *rpc.Request) bool {
-			read, isRead := request.Message.(*message.Read)
-			if isRead {
+			switch read := request.Message.(type) {
+			case *message.Read:
 				request.Reply(suggest(p, read.Key))
+			case *message.SharedRead:
+				request.Reply(suggest(p, read.Keys[0]))
+			default:
+				return false
 			}
-			return isRead
+			return true
 		}
 	}
 }

@@ -1,19 +1,23 @@
 package static
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rounds"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/testnet/roundsplit"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -28,20 +32,43 @@ type Peer struct {
 	Store    *store.Store
 	Disk     *store.MemoryDisk
 	Voter    *replica.Replica
+	rounds   *rounds.Server
+	key      *identity.Key
 
 	Memberships []replica.Membership
 	Configs     []*ring.Config
 	// Intercept, if set, sees each request first, and returns true to consume it.
 	Intercept func(*rpc.Request) bool
+	// Transport, if set, is the one with which StartVoter serves rounds.
+	Transport rpc.Transport
+	// InterceptRound, if set, may alter each round before Intercept sees its reads.
+	InterceptRound func(*message.Round)
 	// Delay is this peer's share of the one-way delay.
 	Delay time.Duration
+	// Utilization is that of the processor, as the peer reports it.
+	Utilization float64
 	// NATMappings is nil for a reachable peer.
 	NATMappings map[netip.AddrPort]bool
 }
 
-// handleRequest lets Intercept see each read of a batch by itself.
+// GetProcessorUtilization implements env.Env.
+func (p *Peer) GetProcessorUtilization() float64 { return p.Utilization }
+
+// StartVoter registers the member's side of reads and writes in Mux.
+func (p *Peer) StartVoter(networkID [32]byte) {
+	p.Voter = replica.New(p, p.Endpoint, p.Mux, networkID, p.Store, p)
+	p.rounds = rounds.Serve(p, cmp.Or(p.Transport, rpc.Transport(p.Endpoint)), p.Mux, networkID, p.key, p.Voter)
+}
+
+// handleRequest lets Intercept see each read of a batch or a round by itself.
 func (p *Peer) handleRequest(request *rpc.Request) {
-	if batch, isBatch := request.Message.(*message.ReadBatch); isBatch && p.Intercept != nil {
+	round, isRound := request.Message.(*message.Round)
+	if isRound && p.InterceptRound != nil {
+		p.InterceptRound(round)
+	}
+	if isRound && p.Intercept != nil && p.rounds != nil {
+		roundsplit.Answer(p.rounds, request, round, p.handleRequest)
+	} else if batch, isBatch := request.Message.(*message.ReadBatch); isBatch && p.Intercept != nil {
 		replica.SplitBatch(request, batch, func(single *rpc.Request, _ *message.Read) { p.handleRequest(single) })
 	} else if p.Intercept == nil || !p.Intercept(request) {
 		p.Mux.Dispatch(request)

@@ -13,7 +13,6 @@ import (
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/replica"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -68,7 +67,8 @@ func (c *Cluster) AddClient(options routing.Options) *Peer {
 	index := len(c.Peers) + 1
 	p := &Peer{Host: c.AddHost(fmt.Sprint("peer", index), link.Site{Host: index}.Address(0))}
 	p.Delay = time.Duration(10+c.Random().IntN(40)) * time.Millisecond
-	p.Endpoint = transport.New(p, MakeKey(uint64(index)), c.Parameters.ID, transport.Options{})
+	p.key = MakeKey(uint64(index))
+	p.Endpoint = transport.New(p, p.key, c.Parameters.ID, transport.Options{})
 	p.SetReceiver(p.Endpoint.Receive)
 	p.Mux = new(rpc.Mux)
 	p.Endpoint.SetHandler(p.handleRequest)
@@ -101,7 +101,7 @@ func (c *Cluster) AddMembers(count int) []*Peer {
 		var err error
 		p.Store, err = store.Open(p.Disk)
 		require.NoError(c.T, err)
-		p.Voter = replica.New(p, p.Endpoint, p.Mux, c.Parameters.ID, p.Store, p)
+		p.StartVoter(c.Parameters.ID)
 		members[index] = p
 	}
 	return members

@@ -1,0 +1,82 @@
+package collection
+
+import (
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/tracing"
+)
+
+// verifyResult passes the authentic votes of the latest result of e to the calls, once its configuration is known.
+func (d *delegation) verifyResult(e *entryExchange) {
+	result := e.unverified
+	if result == nil {
+		return
+	}
+	route := d.collector.router.FindRef(result.Ref)
+	if route == nil {
+		return
+	}
+	e.unverified, e.isClosed = nil, result.Proof.Voters.Count() >= d.countNeededVotes(route.Config)
+	valid := result.Verify(d.reader, &d.request.ReadSubject, route.Config)
+	invalid := result.Proof.Voters &^ valid
+	e.hasInvalidVotes, e.hasDelivered = e.hasInvalidVotes || invalid != 0, e.hasDelivered || valid.Count() >= route.Config.Majority()
+	if valid.Count() > d.verified.Count() {
+		d.verified, d.verifiedRef = valid, result.Ref
+	}
+	for index, call := range d.calls {
+		if !call.IsDone() && route.Config.Prefix.Contains(call.Key) {
+			call.addVotes(e.ID, route, result, index, valid)
+		}
+	}
+}
+
+// addVotes counts the votes of the members in valid on the key with keyIndex.
+func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message.ReadResult, keyIndex int, valid ring.Slots) {
+	asked := c.openTally(route)
+	usefulCount := c.operation.ListUseful(asked).Count()
+	for _, set := range result.Sets {
+		if set.Voters&valid == 0 {
+			continue
+		}
+		vote := *set.GetVote(result.Base, keyIndex)
+		var t *Tally
+		if vote.Status != message.VoteAbstain {
+			t = c.findTally(vote.Ref)
+		}
+		if t != asked {
+			asked.declined |= set.Voters & valid
+		}
+		for slot := range (set.Voters & valid).All() {
+			if t != nil {
+				t.Add(route.Config.Members[slot].ID, vote)
+			} else {
+				c.locator.addUnresolved(route.Contact(slot), vote)
+			}
+		}
+	}
+	if c.operation.ListUseful(asked).Count() > usefulCount && valid == result.Proof.Voters && c.delegate.totalCount > 1 {
+		c.delegate.responsive = entry
+	}
+	if invalid := result.Proof.Voters &^ valid; invalid != 0 {
+		c.Trace.Emit(tracing.Rejected, entry, "%d forwarded votes in %s have an invalid MAC", invalid.Count(), result.Ref)
+		if asked.IncludesHonestMember(valid) {
+			// Either these members or the leader are faulty, so the next attempt avoids both.
+			asked.suspected |= invalid
+		}
+	}
+}
+
+func (d *delegation) countNeededVotes(config *ring.Config) int {
+	if d.request.VoteCount > 0 {
+		return int(d.request.VoteCount)
+	}
+	return config.Quorum()
+}
+
+// hasRoundEnded reports whether a round has taken place, whose result the other entries would only repeat.
+func (d *delegation) hasRoundEnded() bool {
+	route := d.collector.router.FindRef(d.verifiedRef)
+	return d.verified != 0 && route != nil && d.verified.Count() >= min(route.Config.FaultLimit()+1, d.countNeededVotes(route.Config))
+}

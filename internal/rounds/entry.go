@@ -1,0 +1,143 @@
+package rounds
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+)
+
+const (
+	// readCost is about the upload that a round of its own takes, and keyCost what each key adds to it, in bytes.
+	readCost, keyCost = 6000, 500
+	// maxReplyValues limits the values in one ReadAck, in bytes.
+	maxReplyValues = 32 << 10
+	// maxClients limits the requests that wait for one read. A client sends one, but anyone can replay it.
+	maxClients = 3
+)
+
+func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
+	config := s.voter.SelectConfig(m.Keys[0], m.Ref)
+	if config == nil {
+		request.Reply(&message.ReadAck{})
+		return
+	}
+	known := s.reads[m.ComputeID()]
+	if known == nil && len(m.Keys) == 1 && s.voter.ShedSharedRead(request, m.Keys[0], m.IsFallback) {
+		return
+	}
+	work := overload.Work{Class: overload.ClassRead, Bytes: readCost + keyCost*len(m.Keys), Level: m.ShedLevel}
+	if known != nil && len(known.clients) > 0 {
+		// The client asks for the records of a read that has been admitted.
+		work.Bytes, work.Level = keyCost*len(m.Keys), 0
+	}
+	var read *servedRead
+	if request.Admit(work) {
+		read = s.openRead(request, &m.ReadSubject, config)
+	}
+	if read == nil {
+		request.Reply(&message.Busy{})
+		return
+	}
+	votes := s.castVotes(&m.ReadSubject, m.Ref)
+	switch {
+	case m.NeedsNoQuorum && !slices.ContainsFunc(votes, func(vote message.Vote) bool { return vote.Version.Sequence == 0 }):
+	case read.result != nil:
+		request.Reply(read.result)
+	default:
+		if len(read.clients) < maxClients && !slices.ContainsFunc(read.clients, func(other *rpc.Request) bool { return isSameClient(other, request) }) {
+			read.clients = append(read.clients, request)
+		}
+		s.startRead(read, m)
+	}
+	ack := &message.ReadAck{IsMember: true, Ref: config.Ref, IsPooled: read.isPooled}
+	for index, vote := range votes {
+		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
+	}
+	if m.NeedsValues {
+		ack.Records = s.loadRecords(m)
+	}
+	request.Reply(ack)
+}
+
+func isSameClient(a, b *rpc.Request) bool { return a.From == b.From && a.Address == b.Address }
+
+// loadRecords returns the ReadAck.Records for m.
+func (s *Server) loadRecords(m *message.SharedRead) (records []*record.Record) {
+	byteCount := 0
+	for index := 0; index < len(m.Known) && byteCount < maxReplyValues; index++ {
+		_, stored := s.voter.VoteOnRead(&message.Read{
+			QueryHeader: message.QueryHeader{Ref: m.Ref}, Key: m.Keys[index], IncludesPromises: m.IncludesPromises, NeedsValue: true, Known: m.Known[index],
+		})
+		if records = append(records, stored); stored != nil {
+			byteCount += len(stored.Value)
+		}
+	}
+	return records
+}
+
+// startRead finds a leader for read, unless it has one.
+func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
+	if read.isLed || read.relay != nil {
+		return
+	}
+	if len(m.Entries) == 0 {
+		if m.Ref == read.config.Ref {
+			read.voteCount, read.skipped = int(m.VoteCount), m.Skipped
+		}
+		s.leadRead(read, 0)
+		return
+	}
+	for _, id := range m.Entries {
+		slot := slices.IndexFunc(read.config.Members, func(member ring.Member) bool { return message.ShortenID(member.ID) == id })
+		if slot >= 0 {
+			read.entries = append(read.entries, slot)
+		}
+	}
+	s.routeRead(read)
+}
+
+// routeRead passes read to the first candidate that is trusted and has the capacity.
+func (s *Server) routeRead(read *servedRead) {
+	if !s.shouldPool(read) && slices.ContainsFunc(read.entries, func(slot int) bool { return s.offerRead(read, slot) }) {
+		return
+	}
+	read.isPooled = true
+	for slot := range read.config.Monitors().All() {
+		if s.offerRead(read, slot) {
+			return
+		}
+	}
+	// The admission of the read has shown that the local queues are short enough.
+	s.leadRead(read, s.computeHold())
+}
+
+// offerRead makes the member in slot the leader of read if it is suitable, and reports whether it is.
+func (s *Server) offerRead(read *servedRead, slot int) bool {
+	id := read.config.Members[slot].ID
+	switch {
+	case id == s.transport.Self():
+		if !s.acceptsRead(read) {
+			return false
+		}
+		s.leadRead(read, s.selectHold(read.isPooled))
+	case read.declined.Has(slot) || !s.isSuitableLeader(read, id):
+		return false
+	default:
+		s.relayRead(read, slot, read.isPooled)
+	}
+	return true
+}
+
+// deliverResult sends result to the clients of read. Only the first complete result ends the read.
+func (s *Server) deliverResult(read *servedRead, result *message.ReadResult, isFinal bool) {
+	for _, client := range read.clients {
+		client.Reply(result)
+	}
+	if isFinal && read.result == nil {
+		read.result, read.clients = result, nil
+	}
+}

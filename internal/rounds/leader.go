@@ -1,0 +1,140 @@
+package rounds
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/fanout"
+	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/overload"
+	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/voteauth"
+	"pollen.example/pollen/internal/wire"
+)
+
+const (
+	// minRoundInterval lets the reads of a burst share a round even in an idle group.
+	minRoundInterval = 10 * time.Millisecond
+	// maxMessageSize keeps a Round with abbreviated keys, and a RelayedResults, within one datagram.
+	maxMessageSize = 1050
+)
+
+// queue holds the reads of one configuration that wait for a round.
+type queue struct {
+	reads []*servedRead
+	// size is that of their part of a Round.
+	size             int
+	dueAt, startedAt time.Duration
+	cancelStart      env.Cancel
+}
+
+func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead) {
+	config := s.voter.SelectConfig(m.Keys[0], m.Ref)
+	if config == nil || config.FindSlot(request.From) < 0 {
+		if request.Verified {
+			s.declineRead(request.GetSender(), m)
+		}
+		return
+	}
+	read := s.openRead(request, &m.ReadSubject, config)
+	slot := -1
+	if read != nil {
+		slot = read.config.FindSlot(request.From)
+	}
+	switch {
+	case slot < 0 || !read.isLed && !s.admitRelayedRead(request, read, m):
+		s.declineRead(config.Contact(config.FindSlot(request.From)), m)
+	case read.isLed && read.result != nil:
+		s.sendResults(read.config.Contact(slot), []message.RelayedResult{{ID: message.ShortID(read.id[:]), Result: read.result}})
+	default:
+		read.relayers = read.relayers.With(slot)
+		s.leadRead(read, s.selectHold(m.IsPooled))
+	}
+}
+
+// admitRelayedRead declines a near read in a busy group, so that its entry leads a round and learns the utilization.
+func (s *Server) admitRelayedRead(request *rpc.Request, read *servedRead, m *message.RelayedRead) bool {
+	return (m.IsPooled || !s.shouldPool(read)) && s.acceptsRead(read) &&
+		request.Admit(overload.Work{Class: overload.ClassRead, Bytes: keyCost * len(m.Keys)})
+}
+
+func (s *Server) declineRead(entry ring.Contact, m *message.RelayedRead) {
+	id := m.ComputeID()
+	s.sendResults(entry, []message.RelayedResult{{ID: message.ShortID(id[:])}})
+}
+
+func (s *Server) selectHold(isPooled bool) time.Duration {
+	if isPooled {
+		return s.computeHold()
+	}
+	return 0
+}
+
+// leadRead starts a round with read within hold. Under overload the rounds are further apart, because a read would wait in a queue anyway.
+func (s *Server) leadRead(read *servedRead, hold time.Duration) {
+	if read.isLed {
+		return
+	}
+	read.isLed = true
+	if read.voteCount > 0 {
+		s.startRound([]*servedRead{read})
+		return
+	}
+	ref, size := read.config.Ref, voteauth.ChallengeSize+len(read.Keys)*(message.AbbreviatedKeySize+3)
+	q := s.queues[ref]
+	if q == nil {
+		q = new(queue)
+		s.queues[ref] = q
+	}
+	if q.size+size > maxMessageSize || len(q.reads) == message.MaxRoundReads {
+		s.flushQueue(ref, q)
+	}
+	q.reads, q.size = append(q.reads, read), q.size+size
+	interval := minRoundInterval + s.transport.GetQueueDelay()/2 + fanout.ComputeLoadExtension(s.transport)/2
+	if dueAt := max(s.env.Now()+hold, q.startedAt+interval); len(q.reads) == 1 || dueAt < q.dueAt {
+		q.cancelStart.Stop()
+		q.dueAt, q.cancelStart = dueAt, s.env.After(dueAt-s.env.Now(), func() { s.flushQueue(ref, q) })
+	}
+}
+
+// flushQueue starts a round with the reads of q, and deletes q once it has been empty for a time.
+func (s *Server) flushQueue(ref ring.Ref, q *queue) {
+	reads := q.reads
+	q.cancelStart.Stop()
+	*q = queue{startedAt: s.env.Now(), cancelStart: s.env.After(readLifetime, func() { delete(s.queues, ref) })}
+	s.startRound(reads)
+}
+
+// publishResults sends the results of reads, which belong to one configuration, to their clients and entries.
+func (s *Server) publishResults(reads []*servedRead, results []*message.ReadResult, isFinal bool) {
+	var relayers ring.Slots
+	for index, read := range reads {
+		relayers |= read.relayers
+		s.deliverResult(read, results[index], isFinal)
+	}
+	for slot := range relayers.All() {
+		var answers []message.RelayedResult
+		for index, read := range reads {
+			if read.relayers.Has(slot) {
+				answers = append(answers, message.RelayedResult{ID: message.ShortID(read.id[:]), Result: results[index]})
+			}
+		}
+		s.sendResults(reads[0].config.Contact(slot), answers)
+	}
+}
+
+// sendResults splits answers into single datagrams where it can, because a one-way message is never repaired.
+func (s *Server) sendResults(entry ring.Contact, answers []message.RelayedResult) {
+	for len(answers) > 0 {
+		count := 1
+		for size := len(wire.Encode(&answers[0])); count < len(answers); count++ {
+			if size += len(wire.Encode(&answers[count])); size > maxMessageSize {
+				break
+			}
+		}
+		s.transport.Send(entry, &message.RelayedResults{Share: s.getShare(), Results: slices.Clone(answers[:count])})
+		answers = answers[count:]
+	}
+}
