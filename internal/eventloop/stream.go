@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/env"
@@ -39,6 +40,9 @@ type Streams struct {
 	listener net.Listener
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// turnMutex lets one connection at a time wait for the loop. The socket, the timers and the application would
+	// otherwise each get one turn for a frame of every connection.
+	turnMutex sync.Mutex
 }
 
 // NewStreams returns Streams that own listener, which is nil to accept no connections.
@@ -102,15 +106,15 @@ func (s *Streams) acceptConnections(accept func(netip.AddrPort, env.Stream) env.
 
 // connection implements env.Stream with one goroutine that reads and one that writes.
 type connection struct {
-	loop   *Loop
-	queue  chan []byte
-	ctx    context.Context
-	cancel context.CancelFunc
+	streams *Streams
+	queue   chan []byte
+	ctx     context.Context
+	cancel  context.CancelFunc
 }
 
 func (s *Streams) newConnection() *connection {
 	ctx, cancel := context.WithCancel(s.ctx)
-	return &connection{loop: s.loop, queue: make(chan []byte, maxQueuedFrames), ctx: ctx, cancel: cancel}
+	return &connection{streams: s, queue: make(chan []byte, maxQueuedFrames), ctx: ctx, cancel: cancel}
 }
 
 func (c *connection) Write(frame []byte) {
@@ -128,7 +132,9 @@ func (c *connection) Close() { c.cancel() }
 
 // notify runs callback on the loop, unless the connection is closed.
 func (c *connection) notify(callback func()) {
-	_ = c.loop.Do(func() {
+	c.streams.turnMutex.Lock()
+	defer c.streams.turnMutex.Unlock()
+	_ = c.streams.loop.Do(func() {
 		if c.ctx.Err() == nil {
 			callback()
 		}

@@ -5,8 +5,11 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -91,4 +94,30 @@ func FuzzReadFrame(f *testing.F) {
 			assert.Equal(t, data[lengthPrefixSize:][:len(frame)], frame)
 		}
 	})
+}
+
+func TestBusyConnectionsShareOneTurnOfTheLoop(t *testing.T) {
+	const connectionCount = 64
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	l, _ := newLoop(t, Options{})
+	streams := NewStreams(l, DialTCP, nil)
+	var frameCount atomic.Int64
+	var readers sync.WaitGroup
+	for range connectionCount {
+		readers.Go(func() {
+			for c := streams.newConnection(); c.ctx.Err() == nil; {
+				c.notify(func() {
+					frameCount.Add(1)
+					time.Sleep(time.Millisecond)
+				})
+			}
+		})
+	}
+	for frameCount.Load() < 2*connectionCount {
+		time.Sleep(time.Millisecond)
+	}
+	countBefore := frameCount.Load()
+	assert.NoError(t, l.Do(func() { assert.Less(t, frameCount.Load()-countBefore, int64(connectionCount/4)) }))
+	assert.NoError(t, streams.Close())
+	readers.Wait()
 }

@@ -14,8 +14,12 @@ import (
 	"pollen.example/pollen/internal/testnet/link"
 )
 
-// handshakeTimeout limits the wait for the first segment of an incoming connection.
-const handshakeTimeout = 10 * time.Second
+const (
+	// handshakeTimeout limits the wait for the first segment of an incoming connection.
+	handshakeTimeout = 10 * time.Second
+	// listenBacklog limits the connections that wait for Accept, each of which takes memory in this process.
+	listenBacklog = 256
+)
 
 // segment is one Write with its emulated addresses and arrival time. The first segment in each
 // direction is empty and stands for the handshake.
@@ -156,7 +160,7 @@ func (s *emulatedSocket) listenStreams() (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for streams: %w", err)
 	}
-	l := &emulatedListener{Listener: listener, socket: s, accepted: make(chan net.Conn), closed: make(chan struct{})}
+	l := &emulatedListener{Listener: listener, socket: s, accepted: make(chan net.Conn, listenBacklog), closed: make(chan struct{})}
 	go func() {
 		defer close(l.closed)
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
@@ -179,7 +183,7 @@ func (l *emulatedListener) completeHandshake(stream *emulatedStream) {
 	_, _ = stream.Write(nil) // The first read fails too.
 	select {
 	case l.accepted <- stream:
-	case <-l.closed:
+	default:
 		_ = stream.Close()
 	}
 }
