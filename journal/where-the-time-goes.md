@@ -3,4 +3,60 @@
 ## Question
 
 No run has had 50,000 peers on 1,000 one-core machines. With 13,000 peers on 260, the machines were saturated, but nothing said by what, or why the slowest lookups were slow.
-Only the full size can show what a ring of 1,024 groups, a supervisor with 50,000 peers and a network of 1,000 machines add to that.
+Only a cluster of that order shows what a large ring, a busy supervisor and a network of many machines add.
+
+**We asked for 1,000 machines, and 500 was the most that we could get.** So the run has half the size at the same density: 25,000 real processes, 512 groups and 4.2 million records on 499 one-core
+virtual machines, with an MTU of 1,500 and eight cores for the supervisor. [The scenario](../reports/full-size/short_peak_and_storm.toml) has three calm minutes and the first 270 s of the storm.
+It ran once, and held the machines for 36 minutes, or 308 core-hours. `scripts/machine-time` sampled each machine's counters, and the runner traced one lookup in 16.
+
+## Before the speed work
+
+The product is that of cad29df1. **It collapsed before the storm began, and never recovered** ([report](../reports/full-size/25000-before.json)). No answer was forged or rolled back.
+The audit could not read 106,086 saved writes, which the checker counts as lost. Under 1% of all lookups succeeded by then, and we did not inspect the disks.
+
+Shares are percent of a machine's core, as means over the machines, until 90% had finished. "Network" is the machine's tunnel, its relay and kernel threads; "stolen" is what the host withheld.
+
+| Phase | Limit, s | 50%; 90%; last machine, s | Peers computing | Peers sending and writing | Network | Stolen | Awaiting the disk | Idle, and for what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Genesis | 90 | 118; 119; 142 | 6 | 4 | 17 | 10 | 0 | 63: the schedule of starts | Slower machines: 18% stolen |
+| Preload | 155 | 607; 660; 700 | 31 | 11 | 31 | 13 | 1 | 13: the slowest members of a group | Waiting for others: they have the same speed and load as the rest |
+| First calm minute | | | 31 | 10 | 35 | 22 | 0 | 1 | |
+| Third calm minute | | | 27 | 10 | 38 | 25 | 0 | 0 | |
+| Last minute of the storm | | | 28 | 9 | 38 | 25 | 0 | 0 | |
+| Audit | 10 | 131; 131; 234 | 27 | 9 | 38 | 25 | 0 | 0 | All reached its timeout; the last dropped twice as many datagrams |
+
+| Lookups of the first calm minute, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries |
+|---|--:|--:|--:|--:|--:|--:|
+| Typical: traced lookups from p40 to p60 | 159 | 2,840 | 98 | 647 | 1,558 | 535 |
+| Slowest 1%, of which 93% failed | 218 | 9,180 | 186 | 2,953 | 2,683 | 3,356 |
+
+The limits:
+
+- A lookup needs one trip to the nearest honest forwarder, and its round trip to the 43rd member. The figures are the p50 and p99 of that sum with the scenario's latencies, computed without loss or queues.
+- A machine's 65 slots receive 530,000 records in the preload. Their signatures take 21 s in batches, at 81 µs for a single check. They fill 420,000 datagrams, which cost the network 97 s. A quarter of a busy core is stolen.
+- The runner spreads the starts over 90 s. The audit of a healthy network is about 130 lookups on each machine, three at a time.
+
+**The machines were busy, so each must get less to do.** The tails are 6% to 19% of their phases, and the disk does not matter. One datagram, sent and received, costs 630 µs: 260 in the peers, 220 in the network and 140 stolen.
+So a machine saturates at about 1,600 a second, or 32 for each peer, and faster code can gain at most two fifths. The targets of 16 and 24 leave the machine 50% and 75% busy.
+
+### Why it never recovered
+
+| Minute | Lookups answered, % | Reads | Routing | Membership | Pings | Relays and tunnels | All datagrams per peer-second |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 82 | 15.3 | 5.3 | 3.6 | 3.4 | 2.4 | 34 |
+| 1 | 46 | 10.2 | 4.9 | 5.4 | 3.5 | 3.4 | 35 |
+| 2 | 7 | 5.3 | 3.8 | 6.8 | 5.6 | 6.3 | 38 |
+| 4 | 0.2 | 2.2 | 3.3 | 9.6 | 8.4 | 8.2 | 43 |
+
+The read window worked: reads fell to a seventh. But the reactions to slowness filled the core by themselves. Tunnels alone sent 3.7, although 2% of the peers need one. Each peer sent 5.5 discovery and referral requests a second, the former to 33 bootstrap peers,
+and four of five referral requests got no answer. On 186 machines, 536 processes took no turn for 60 s and were ended; many shared a core with a bootstrap peer.
+
+The overload policy measures how long a datagram waits in its process's socket. We infer that much of the queue was before the socket, in the machine's network, where it looks like delay and loss on every path.
+`slow_network.toml` imposes exactly that, and shows the same message types in simulation: 23 datagrams per peer-second when calm, 59, 41 and 37 while the paths are slow, and 63 in the minute after.
+
+### What else it showed
+
+- **The preload took 727 s, against 253 s at fa62737** with 260 machines. Promises added a round to every write, and nobody had measured the batch path.
+- With 200 peers on four such machines, 60% busy, every one of the slowest 1% was a login, at 7.7 s. A login gets one process's share of the core.
+- Past 256 machines, the first packet between two machines after half a minute of silence is delayed. On the idle cluster a round trip then took 26 ms instead of 2 (medians of 288; p99 59 and 14).
+- Wrong guess: we expected some slow machines to decide the tail. In every busy phase the worst tenth had the same signature speed as the rest, within 2%.

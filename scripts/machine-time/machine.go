@@ -40,6 +40,9 @@ func loadMachine(directory string) (*machine, error) {
 		if err := json.Unmarshal(line, &s); err != nil {
 			return nil, fmt.Errorf("sample %d of %s: %w", len(m.samples)+1, directory, err)
 		}
+		if len(m.samples) > 0 && s.Runner < m.samples[len(m.samples)-1].Runner {
+			break // The runner has exited, and its counters are gone.
+		}
 		m.samples = append(m.samples, s)
 	}
 	if len(m.samples) < 2 {

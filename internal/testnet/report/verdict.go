@@ -168,6 +168,7 @@ func judgeInterval(d *Digest, window *scenario.Window, selected selection, peakG
 	v.add("min_write_success_share", name, window.MinWriteSuccessShare, writes.SuccessShare)
 	v.add("max_join_p99_s", name, window.MaxJoinP99Seconds, joins.Milliseconds.P99/1000)
 	v.add("max_upload_mean_bytes_s", name, window.MaxUploadMean, uploads.MeanBytes)
+	v.add("max_upload_mean_datagrams_s", name, window.MaxUploadDatagrams, uploads.MeanDatagrams)
 	v.add("max_upload_p99_bytes_s", name, window.MaxUploadP99, uploads.P99Bytes)
 	v.add("max_upload_peak_bytes_s", name, window.MaxUploadPeak, uploads.PeakBytes)
 	v.add("max_uplink_utilization_p99", name, window.MaxUplinkUtilizationP99, uploads.UtilizationP99)

@@ -87,6 +87,7 @@ type Window struct {
 	MinWriteSuccessShare          *float64 `key:"min_write_success_share"`
 	MaxJoinP99Seconds             *float64 `key:"max_join_p99_s"`
 	MaxUploadMean                 *float64 `key:"max_upload_mean_bytes_s"`
+	MaxUploadDatagrams            *float64 `key:"max_upload_mean_datagrams_s"`
 	MaxUploadP99                  *float64 `key:"max_upload_p99_bytes_s"`
 	MaxUploadPeak                 *float64 `key:"max_upload_peak_bytes_s"`
 	MaxAddedDelayP99Milliseconds  *float64 `key:"max_added_delay_p99_ms"`

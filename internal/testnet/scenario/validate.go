@@ -189,7 +189,7 @@ func (v *validator) validateWindow(path string, window *Window) {
 		window.MinGoodputShare, window.MaxWriteP99Milliseconds, window.MaxStoredP99Milliseconds, window.MinWriteSuccessShare) != nil
 	uplinkLimit := cmp.Or(window.MaxUplinkUtilizationP99, window.MaxAddedDelayP99Milliseconds)
 	hasPeerLimit := cmp.Or(window.MaxJoinP99Seconds, window.MaxWriteFreezeP99Milliseconds,
-		window.MaxUploadMean, window.MaxUploadP99, window.MaxUploadPeak, uplinkLimit) != nil
+		window.MaxUploadMean, window.MaxUploadDatagrams, window.MaxUploadP99, window.MaxUploadPeak, uplinkLimit) != nil
 	v.require(window.Keys == "" || hasOperationLimit || !hasPeerLimit, "%s.keys: the key applies only to limits on lookups and writes", path)
 	v.require(uplinkLimit == nil || v.Network.UplinkKbit != nil, "%s: a limit on utilization or added delay requires network.uplink_kbit", path)
 	v.require(window.MinGoodputShare == nil || window.Every > 0 && window.Every < window.To-window.From,
