@@ -23,7 +23,7 @@ Shares are percent of a machine's core, as means over the machines, until 90% ha
 | First calm minute | | | 31 | 10 | 35 | 22 | 0 | 1 | |
 | Third calm minute | | | 27 | 10 | 38 | 25 | 0 | 0 | |
 | Last minute of the storm | | | 28 | 9 | 38 | 25 | 0 | 0 | |
-| Audit | 10 | 131; 131; 234 | 27 | 9 | 38 | 25 | 0 | 0 | All reached its timeout; the last dropped twice as many datagrams |
+| Audit | 11 | 131; 131; 234 | 27 | 9 | 38 | 25 | 0 | 0 | All reached its timeout; the last dropped twice as many datagrams |
 
 | Lookups of the first calm minute, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries |
 |---|--:|--:|--:|--:|--:|--:|
@@ -34,7 +34,7 @@ The limits:
 
 - A lookup needs one trip to the nearest honest forwarder, and its round trip to the 43rd member. The figures are the p50 and p99 of that sum with the scenario's latencies, computed without loss or queues.
 - A machine's 65 slots receive 530,000 records in the preload. Their signatures take 21 s in batches, at 81 µs for a single check. They fill 420,000 datagrams, which cost the network 97 s. A quarter of a busy core is stolen.
-- The runner spreads the starts over 90 s. The audit of a healthy network is about 130 lookups on each machine, three at a time.
+- The runner spreads the starts over 90 s. The audit of a healthy network is 213 lookups on each machine, three at a time.
 
 **The machines were busy, so each must get less to do.** The tails are 6% to 19% of their phases, and the disk does not matter. One datagram, sent and received, costs 630 µs: 260 in the peers, 220 in the network and 140 stolen.
 So a machine saturates at about 1,600 a second, or 32 for each peer, and faster code can gain at most two fifths. The targets of 16 and 24 leave the machine 50% and 75% busy.
