@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lru"
@@ -69,6 +70,8 @@ type Ranker struct {
 	env       env.Env
 	transport rpc.Transport
 	histories *lru.Cache[identity.ID, history]
+	// Distances estimate the round-trip times that were not measured. They are empty until the router has set them.
+	Distances directory.Distances
 }
 
 // NewRanker returns a Ranker without a history.
@@ -87,6 +90,11 @@ func (r *Ranker) GetRTT(id identity.ID) time.Duration {
 		return rtt
 	}
 	return r.getHistory(id).rtt
+}
+
+// EstimateRTT returns the round-trip time to id, or else that to the location which id claims.
+func (r *Ranker) EstimateRTT(id identity.ID, location uint8) time.Duration {
+	return cmp.Or(r.GetRTT(id), r.Distances.EstimateRTT(location), rpc.AssumedRTT)
 }
 
 // EstimateTimeout returns the time after which a reply from id is overdue in a network without load.
@@ -144,7 +152,7 @@ func (r *Ranker) Rank(config *ring.Config, slots ring.Slots, computePenalty func
 	ranked := slices.AppendSeq(make([]int, 0, slots.Count()), slots.All())
 	for _, slot := range ranked {
 		id := config.Members[slot].ID
-		costs[slot] = cmp.Or(r.GetRTT(id), rpc.AssumedRTT) + time.Duration(r.env.Random().Int64N(int64(rankJitter)))
+		costs[slot] = r.EstimateRTT(id, config.Members[slot].Location) + time.Duration(r.env.Random().Int64N(int64(rankJitter)))
 		costs[slot] += r.getHistory(id).answers.computePenalty(r.env.Now())
 		if computePenalty != nil {
 			costs[slot] += computePenalty(slot)

@@ -80,13 +80,13 @@ func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 		colluder := groups[home^1][:1]
 		colluder[0].Delay = time.Millisecond
 		colluder[0].Intercept = func(request *rpc.Request) bool {
-			m, isRequest := request.Message.(*message.EntryRequest)
+			m, isRequest := request.Message.(*message.ReferralRequest)
 			if isRequest {
 				row := message.Row{Prefix: m.Targets[0]}
 				for index := 0; isLying && index < message.MaxRowEntries; index++ {
 					row.Entries = append(row.Entries, ring.Contact{ID: static.MakeKey(uint64(1000 + index)).ID(), Address: virtual.MakeAddress(1 << 19)})
 				}
-				request.Reply(&message.EntryReply{Rows: []message.Row{row}})
+				request.Reply(&message.Referral{Rows: []message.Row{row}})
 			}
 			return isRequest
 		}
@@ -94,7 +94,7 @@ func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 		reader.Endpoint.Call(proofs[home^1].Config().Contact(0), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
 		latency := c.MeasureLatency(reader, saved)
-		require.NotZero(t, static.CountSent(colluder, "entry_reply"))
+		require.NotZero(t, static.CountSent(colluder, "referral"))
 		return latency
 	}
 	require.LessOrEqual(t, measure(true), measure(false)+rpc.TimeoutMargin)

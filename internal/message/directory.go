@@ -9,8 +9,8 @@ import (
 func init() {
 	register[PageRequest](208, "page_request", PriorityNormal)
 	register[PageReply](209, "page_reply", PriorityNormal)
-	register[EntryRequest](210, "entry_request", PriorityNormal)
-	register[EntryReply](211, "entry_reply", PriorityNormal)
+	register[ReferralRequest](210, "referral_request", PriorityNormal)
+	register[Referral](211, "referral", PriorityNormal)
 }
 
 const (
@@ -21,8 +21,8 @@ const (
 	// MaxRowEntries limits the entry points that one reply names for a group, and MaxHeldEntries those that a requester holds.
 	MaxRowEntries  = 6
 	MaxHeldEntries = 2 * MaxRowEntries
-	// MaxEntryTargets rows of three entries fit one datagram.
-	MaxEntryTargets = 9
+	// MaxReferralTargets rows of three entries fit one datagram.
+	MaxReferralTargets = 9
 	// AddedEntry in RowUpdate.Indexes stands for the next contact of RowUpdate.Added.
 	AddedEntry = 0xff
 )
@@ -91,31 +91,37 @@ func (r *RowUpdate) Code(c *wire.Codec) {
 	wire.Slice(c, &r.Added, MaxRowEntries)
 }
 
-// EntryRequest asks any peer for the entry points of several groups.
-type EntryRequest struct {
+// ReferralRequest asks any peer for the entry points of several groups.
+type ReferralRequest struct {
 	// Targets hold the first ring.MaxDepth bits of each key.
 	Targets []keyspace.Prefix
 	// Distances are those of the requester. Without any, the receiver uses its own.
 	Distances []Distance
 	// EntryCount limits the entries of each row.
 	EntryCount uint8
+	// HasFailed says that the requester cannot reach the group of the first target, so the receiver's route may be obsolete.
+	HasFailed bool
+	// Held is the requester's route to the first target, or nil. The receiver names no entries of a route that is no newer.
+	Held *ring.Ref
 }
 
 // Code implements wire.Value.
-func (m *EntryRequest) Code(c *wire.Codec) {
-	wire.Slice(c, &m.Targets, MaxEntryTargets)
+func (m *ReferralRequest) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Targets, MaxReferralTargets)
 	wire.Slice(c, &m.Distances, MaxLandmarks)
 	wire.Uint(c, &m.EntryCount)
+	c.Flags(&m.HasFailed)
+	wire.Optional(c, &m.Held)
 }
 
-// EntryReply answers EntryRequest. It proves nothing.
-type EntryReply struct {
+// Referral answers ReferralRequest. It proves nothing.
+type Referral struct {
 	// Rows has the group of each target, or else the closest one that the sender knows. No group occurs twice.
 	Rows []Row
 }
 
 // Code implements wire.Value.
-func (m *EntryReply) Code(c *wire.Codec) { wire.Slice(c, &m.Rows, MaxEntryTargets) }
+func (m *Referral) Code(c *wire.Codec) { wire.Slice(c, &m.Rows, MaxReferralTargets) }
 
 // Row holds entry points of the group of Prefix, the best first.
 type Row struct {

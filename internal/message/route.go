@@ -12,8 +12,6 @@ import (
 func init() {
 	register[RouteRequest](24, "route_request", PriorityNormal)
 	register[RouteReply](25, "route_reply", PriorityNormal)
-	register[ReferralRequest](26, "referral_request", PriorityNormal)
-	register[Referral](27, "referral", PriorityNormal)
 	register[RouteOffer](31, "route_offer", PriorityMembership)
 }
 
@@ -21,8 +19,6 @@ const (
 	// maxRouteSize limits the encoding of the proof in a RouteReply, in bytes.
 	maxRouteSize    = 96 << 10
 	fingerprintSize = 2
-	// MaxReferralMonitors limits the members that a Referral names.
-	MaxReferralMonitors = 8
 )
 
 // RouteRequest asks any peer, or the supervisor, for the route to a key or one closer to it.
@@ -104,43 +100,6 @@ func (m *RouteReply) Code(c *wire.Codec) {
 	if c.IsDecoding() && c.HasMore() || !m.Hints.IsEmpty() {
 		m.Hints.Code(c)
 	}
-}
-
-// ReferralRequest asks any peer for a few members of the closest group to Target that it knows.
-type ReferralRequest struct {
-	// Target holds the first ring.MaxDepth bits of the key.
-	Target       keyspace.Prefix
-	MonitorCount uint8
-	// Held is the requester's route to Target, or nil. A receiver that knows no newer one sends an empty Referral.
-	Held *ring.Ref
-	// HasFailed says that the requester cannot reach the range, so the receiver's route may be obsolete.
-	HasFailed bool
-}
-
-// Code implements wire.Value.
-func (m *ReferralRequest) Code(c *wire.Codec) {
-	m.Target.Code(c)
-	wire.Uint(c, &m.MonitorCount)
-	wire.Optional(c, &m.Held)
-	c.Flags(&m.HasFailed)
-}
-
-// Referral answers ReferralRequest. It proves nothing, and only tells whom to ask next.
-type Referral struct {
-	// Monitors are members of the group of Prefix.
-	Prefix   keyspace.Prefix
-	Monitors []ring.Contact
-	// HasRoute says that the sender itself is the peer to ask for the route to the target.
-	HasRoute bool
-	// IsHot says that the sender sheds the reads of a hot key, and should be spared its route too.
-	IsHot bool
-}
-
-// Code implements wire.Value.
-func (m *Referral) Code(c *wire.Codec) {
-	c.Flags(&m.HasRoute, &m.IsHot)
-	m.Prefix.Code(c)
-	wire.Slice(c, &m.Monitors, MaxReferralMonitors)
 }
 
 // RouteOffer is a one-way message that names a route which the receiver can fetch from the sender.

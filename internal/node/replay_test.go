@@ -170,7 +170,7 @@ func (r *recorder) exerciseBurst() {
 // exerciseDirectory sends the requests that only the clients of a large ring need.
 func (r *recorder) exerciseDirectory() {
 	member := ring.Contact{ID: r.Peers[1].Key.ID(), Address: r.Peers[1].Host.Address()}
-	for _, m := range []message.Message{new(message.PageRequest), new(message.EntryRequest)} {
+	for _, m := range []message.Message{new(message.PageRequest), new(message.ReferralRequest)} {
 		r.Peers[0].Transport.Call(member, m, rpc.CallOptions{Timeout: time.Second}, func(_ message.Message, err error) { require.NoError(r.T, err) })
 	}
 	r.RunFor(2 * time.Second)

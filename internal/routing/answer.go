@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// hintMemory is how long after NoteHotKey the local member's referrals say that it has a hot key.
+	// hintMemory is how long after NoteHotKey the local member counts as the holder of a hot key.
 	hintMemory = 2 * time.Second
 	// Such a member sends no whole route while its upload queue exceeds maxHotRouteDelay.
 	maxHotRouteDelay = 200 * time.Millisecond
@@ -48,32 +48,24 @@ func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteReques
 }
 
 func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: referralSize}) {
+	count, distances := min(int(m.EntryCount), message.MaxRowEntries), directory.Distances(m.Distances)
+	if len(m.Targets) == 0 || !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(m.Targets) * count * entrySize}) {
 		return
 	}
 	if m.HasFailed {
-		r.repairRoute(m.Target, m.Held)
+		r.repairRoute(m.Targets[0], m.Held)
 	}
-	answer := r.chooseAnswer(&message.RouteRequest{Target: m.Target, Held: m.Held})
+	if len(distances) == 0 {
+		// The requester has chosen a near peer to ask.
+		distances = r.ranker.Distances
+	}
 	referral := new(message.Referral)
-	if answer != nil {
-		config := answer.Config
-		referral.Prefix = config.Prefix
-		referral.HasRoute = config.Prefix.Overlaps(m.Target) && config.FindSlot(r.transport.Self()) >= 0
-		referral.IsHot = r.isShedding()
-		slots := slices.Collect(answer.Monitors.All())
-		for _, index := range r.env.Random().Perm(len(slots)) {
-			if !referral.HasRoute && len(referral.Monitors) < min(int(m.MonitorCount), message.MaxReferralMonitors) {
-				referral.Monitors = append(referral.Monitors, answer.GetEntryPoint(slots[index]))
-			}
+	for _, target := range m.Targets {
+		row := r.findRow(target, distances, count, r.chooseAnswer(&message.RouteRequest{Target: target, Held: m.Held}))
+		isListed := slices.ContainsFunc(referral.Rows, func(other message.Row) bool { return other.Prefix == row.Prefix })
+		if len(row.Entries) > 0 && !isListed {
+			referral.Rows = append(referral.Rows, row.Row)
 		}
-	}
-	// The directory names the groups whose routes the peer lacks.
-	row := r.pages.findRow(m.Target)
-	isOwnerKnown := answer == nil && m.Held != nil || answer != nil && answer.Config.Prefix.Overlaps(m.Target) && answer.IsConfirmedSince(r.env.Now()-PageRefreshInterval)
-	isCloser := answer == nil || directory.RankPrefix(row.Prefix, m.Target) >= directory.RankPrefix(referral.Prefix, m.Target)
-	if len(row.Entries) > 0 && isCloser && !referral.HasRoute && !isOwnerKnown {
-		referral.Prefix, referral.Monitors = row.Prefix, row.Entries[:min(len(row.Entries), int(m.MonitorCount), message.MaxReferralMonitors)]
 	}
 	request.Reply(referral)
 }

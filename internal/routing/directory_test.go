@@ -148,7 +148,7 @@ func TestBurstOfNewClientSharesItsReferrals(t *testing.T) {
 	}
 	r.RunFor(time.Second)
 	require.Equal(t, 128, foundCount)
-	require.LessOrEqual(t, int(client.Endpoint.Stats().Sent["entry_request"].Messages), 2*128/message.MaxEntryTargets)
+	require.LessOrEqual(t, int(client.Endpoint.Stats().Sent["referral_request"].Messages), 2*128/message.MaxReferralTargets)
 	require.Empty(t, client.Router.Routes())
 }
 

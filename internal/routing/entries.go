@@ -2,16 +2,13 @@ package routing
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/tracing"
 )
 
@@ -33,13 +30,13 @@ type Entry struct {
 
 // EstimateRTT returns the measured round-trip time to contact, or else an estimate from its location.
 func (r *Router) EstimateRTT(contact ring.Contact) time.Duration {
-	return cmp.Or(r.ranker.GetRTT(contact.ID), r.distances.EstimateRTT(contact.Location), rpc.AssumedRTT)
+	return r.ranker.EstimateRTT(contact.ID, contact.Location)
 }
 
 // ListEntries returns the known entry points of the group of key. Their order is the same for the clients of one
 // region, except that those that have recently failed this client come last.
 func (r *Router) ListEntries(key keyspace.Key) []Entry {
-	row := r.findRow(key.Prefix(ring.MaxDepth), r.distances, maxListedEntries)
+	row := r.findOwnRow(key)
 	if !row.Prefix.Contains(key) {
 		return nil
 	}
@@ -63,7 +60,7 @@ func (r *Router) rankEntries(contacts []ring.Contact) []Entry {
 // from a current route or row, it can run onEntries again with further ones, until it is cancelled.
 func (r *Router) AwaitEntries(key keyspace.Key, trace tracing.Tracer, onEntries func([]Entry)) env.Cancel {
 	query := &entryQuery{router: r, key: key, trace: trace, onEntries: onEntries}
-	row := r.findRow(key.Prefix(ring.MaxDepth), r.distances, maxListedEntries)
+	row := r.findOwnRow(key)
 	isKnown := row.Prefix.Contains(key) && len(row.Entries) > 0
 	if isKnown {
 		query.cancelDelivery = r.env.After(0, func() { query.deliver(row.Entries) })
@@ -75,23 +72,31 @@ func (r *Router) AwaitEntries(key keyspace.Key, trace tracing.Tracer, onEntries 
 	return query.cancel
 }
 
-// findRow returns up to count entries of the group of target, or else of the closest known one, or none. It chooses
-// among the monitors of a route by distances. A row is confirmed if few of its entries can have left.
-func (r *Router) findRow(target keyspace.Prefix, distances directory.Distances, count int) directory.Row {
-	now, route := r.env.Now(), r.table.find(target)
-	if route != nil && route.IsConfirmedSince(now-PageRefreshInterval) {
+// findOwnRow is findRow for a lookup of the local process, which also tries a route that has long been unconfirmed.
+func (r *Router) findOwnRow(key keyspace.Key) directory.Row {
+	target := key.Prefix(ring.MaxDepth)
+	route := r.table.find(target)
+	row := r.findRow(target, r.ranker.Distances, maxListedEntries, route)
+	if route == nil && (len(row.Entries) == 0 || !row.Prefix.Covers(target)) {
+		return r.findRow(target, r.ranker.Distances, maxListedEntries, r.findClosestRoute(target))
+	}
+	return row
+}
+
+// findRow returns up to count entries from the directory or from route, whichever is closer to target, or else fresher.
+// It chooses among the monitors of route, which may be nil, by distances. A row is confirmed if few entries can have left.
+func (r *Router) findRow(target keyspace.Prefix, distances directory.Distances, count int, route *Route) directory.Row {
+	now := r.env.Now()
+	if route != nil && route.Config.Prefix.Covers(target) && route.IsConfirmedSince(now-PageRefreshInterval) {
 		return route.buildRow(now, distances, count)
 	}
 	row := r.pages.findRow(target)
 	row.Entries = row.Entries[:min(count, len(row.Entries))]
-	isCovered := len(row.Entries) > 0 && row.Prefix.Covers(target)
-	if isCovered && (row.IsConfirmed || route == nil || route.IsUnconfirmed(now)) {
+	if route == nil {
 		return row
 	}
-	if route == nil {
-		route = r.findClosestRoute(target)
-	}
-	if route == nil || len(row.Entries) > 0 && row.Prefix.CommonLength(target) > route.Config.Prefix.CommonLength(target) {
+	closeness := cmp.Compare(directory.RankPrefix(row.Prefix, target), directory.RankPrefix(route.Config.Prefix, target))
+	if len(row.Entries) > 0 && (closeness > 0 || closeness == 0 && (row.IsConfirmed || route.IsUnconfirmed(now))) {
 		return row
 	}
 	return route.buildRow(now, distances, count)
@@ -108,24 +113,4 @@ func (r *Route) buildRow(now time.Duration, distances directory.Distances, count
 // BuildRow returns the row of proof that a source of a page sends to a peer with distances.
 func BuildRow(proof *ring.Proof, distances directory.Distances) message.Row {
 	return newRoute(proof).buildRow(0, distances, rowEntryCount).Row
-}
-
-func (r *Router) handleEntryRequest(request *rpc.Request, m *message.EntryRequest) {
-	count, distances := min(int(m.EntryCount), message.MaxRowEntries), directory.Distances(m.Distances)
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(m.Targets) * count * entrySize}) {
-		return
-	}
-	if len(distances) == 0 {
-		// The requester has chosen a near peer to ask.
-		distances = r.distances
-	}
-	reply := new(message.EntryReply)
-	for _, target := range m.Targets {
-		row := r.findRow(target, distances, count)
-		isListed := slices.ContainsFunc(reply.Rows, func(other message.Row) bool { return other.Prefix == row.Prefix })
-		if len(row.Entries) > 0 && !isListed {
-			reply.Rows = append(reply.Rows, row.Row)
-		}
-	}
-	request.Reply(reply)
 }

@@ -19,9 +19,9 @@ const (
 )
 
 // GetLocation returns the location of the local process, or zero until it is measured.
-func (r *Router) GetLocation() uint8 { return r.distances.FindLocation() }
+func (r *Router) GetLocation() uint8 { return r.ranker.Distances.FindLocation() }
 
-// measureDistances sets r.distances after landmarkRoundCount rounds, or the first later one in which a landmark has answered.
+// measureDistances sets r.ranker.Distances after landmarkRoundCount rounds, or the first later one in which a landmark has answered.
 func (r *Router) measureDistances(round int) {
 	landmarks := directory.SelectLandmarks(r.listBootstrapContacts())
 	if len(landmarks) < 2 {
@@ -35,7 +35,7 @@ func (r *Router) measureDistances(round int) {
 		}
 	}
 	if round >= landmarkRoundCount && len(distances) > 0 {
-		if r.distances = distances; r.options.OnLocation != nil {
+		if r.ranker.Distances = distances; r.options.OnLocation != nil {
 			r.options.OnLocation()
 		}
 		return

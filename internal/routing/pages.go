@@ -79,7 +79,7 @@ func (s *pageSet) start() {
 		return
 	}
 	s.isRunning = true
-	if len(s.router.distances) == 0 && !s.router.isMeasuring {
+	if len(s.router.ranker.Distances) == 0 && !s.router.isMeasuring {
 		s.router.isMeasuring = true
 		s.router.measureDistances(0)
 	}
@@ -178,7 +178,7 @@ func (s *pageSet) chooseSource(p *page) (source ring.Contact, isFound bool) {
 func (s *pageSet) requestPage(p *page, source ring.Contact) {
 	r := s.router
 	p.sources = append(p.sources[max(len(p.sources)-maxQuickRequests+1, 0):], source.ID)
-	request := p.BuildRequest(r.distances, uint16(r.env.Random().Uint32()))
+	request := p.BuildRequest(r.ranker.Distances, uint16(r.env.Random().Uint32()))
 	options := rpc.CallOptions{Timeout: pageTimeout, Once: true}
 	rpc.Call(r.transport, source, request, options, func(reply *message.PageReply, err error) {
 		if err != nil || len(reply.Rows) == 0 {
@@ -223,7 +223,7 @@ func (r *Router) handlePageRequest(request *rpc.Request, m *message.PageRequest)
 // RestoreDirectory sets the distances and one page, as an earlier part of the session would have left them. It lets a
 // simulation of a large ring skip that part.
 func (r *Router) RestoreDirectory(distances directory.Distances, restored directory.Page) {
-	r.distances = distances
+	r.ranker.Distances = distances
 	r.pages.pages = slices.DeleteFunc(r.pages.pages, func(p *page) bool { return p.Prefix == restored.Prefix })
 	r.pages.pages = append(r.pages.pages, &page{Page: restored, repliedAt: r.env.Now()})
 }

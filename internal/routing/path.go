@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -12,21 +13,14 @@ import (
 	"pollen.example/pollen/internal/tracing"
 )
 
-const (
-	// Every entryPeriod-th path starts at a bootstrap or seed peer.
-	entryPeriod = 4
-	// A referral names referralMonitorCount monitors in about referralSize bytes.
-	referralMonitorCount = 4
-	referralSize         = 40 * (referralMonitorCount + 1)
-)
+// Every entryPeriod-th path starts at a bootstrap or seed peer.
+const entryPeriod = 4
 
 // hop is a peer on a path.
 type hop struct {
 	ring.Contact
 	// index is the number of referrals that led to the peer.
 	index int
-	// prefix is the range of the peer's group according to the latest of them.
-	prefix keyspace.Prefix
 }
 
 // startPath sends the first request of a new path, and reports whether any peer is left for that.
@@ -48,14 +42,19 @@ func (s *search) startPath() bool {
 func (s *search) addDirectoryRow() {
 	r, target := s.router, s.key.Prefix(ring.MaxDepth)
 	row := r.pages.findRow(target)
+	var contacts []ring.Contact
 	for _, entry := range r.rankEntries(row.Entries[:min(len(row.Entries), MaxWidth)]) {
-		switch closest := r.findClosestRoute(target); {
-		case row.Prefix.Covers(target) && s.baseline == nil:
-			s.sources = append(s.sources, entry.Contact)
-		case s.baseline != nil && s.baseline.Config.FindSlot(entry.ID) >= 0:
-		case row.Prefix.Covers(target) || closest == nil || s.countCommonBits(row.Prefix) > s.countCommonBits(closest.Config.Prefix):
-			s.rowEntries = append(s.rowEntries, entry.Contact)
+		if s.baseline == nil || s.baseline.Config.FindSlot(entry.ID) < 0 {
+			contacts = append(contacts, entry.Contact)
 		}
+	}
+	if row.Prefix.Covers(target) && s.baseline == nil {
+		s.backups = contacts
+		return
+	}
+	closest := r.findClosestRoute(target)
+	if closest == nil || directory.RankPrefix(row.Prefix, target) >= directory.RankPrefix(closest.Config.Prefix, target) {
+		s.rowEntries = contacts
 	}
 }
 
@@ -97,7 +96,6 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 		case s.asked[contact.ID]:
 			continue
 		case group.Config.Prefix.Contains(s.key):
-			s.asked[contact.ID] = true
 			s.fetchRoute(contact)
 		default:
 			s.requestReferral(hop{Contact: contact})
@@ -124,7 +122,7 @@ func (s *search) countCommonBits(prefix keyspace.Prefix) int {
 func (s *search) requestReferral(to hop) {
 	r := s.router
 	s.options.Trace.Emit(tracing.Route, to.ID, "request referral from %s", to.Address)
-	m := &message.ReferralRequest{Target: s.key.Prefix(ring.MaxDepth), MonitorCount: referralMonitorCount}
+	m := &message.ReferralRequest{Targets: []keyspace.Prefix{s.key.Prefix(ring.MaxDepth)}, Distances: r.ranker.Distances, EntryCount: rowEntryCount}
 	// A repair must not cause further ones.
 	m.HasFailed = (s.options.IsRetry || s.options.IsSuspect) && !s.options.isBackground
 	if s.baseline != nil {
@@ -132,54 +130,36 @@ func (s *search) requestReferral(to hop) {
 	}
 	// Without cached routes there may be no other first peer, so the request is retransmitted.
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: to.index > 0 || len(r.table.routes) > 0, IsNamedByRequester: to.index > 0}
-	if !s.isOwner(to) {
-		options.ReplySize = referralSize
-	}
+	options.ReplySize = rowEntryCount * entrySize
 	request := s.awaitReply(r.ranker.EstimateTimeout(to.ID))
 	s.asked[to.ID] = true
 	s.outstandingCount++
 	rpc.Call(r.transport, to.Contact, m, options, func(referral *message.Referral, err error) {
 		if err != nil {
 			r.forgetBootstrapID(to.Contact)
-		} else if s.state == searchRunning {
-			s.addReferral(to, referral)
+		} else if s.state == searchRunning && len(referral.Rows) > 0 {
+			s.followReferral(to, referral.Rows[0])
 		}
 		s.endRequest(request, to.ID, err == nil, err)
 	})
 }
 
-// isOwner reports whether a referral has named peer as a member of the key's group.
-func (s *search) isOwner(peer hop) bool { return peer.index > 0 && peer.prefix.Contains(s.key) }
-
-func (s *search) addReferral(from hop, referral *message.Referral) {
+// followReferral continues the path of from at one entry of row, and keeps the others for later.
+func (s *search) followReferral(from hop, row message.Row) {
+	isOwner := row.Prefix.Contains(s.key)
+	entries := slices.DeleteFunc(row.Entries, func(entry ring.Contact) bool {
+		return !rpc.IsContactInScope(from.Contact, entry) || s.fetched[entry.ID] || !isOwner && s.asked[entry.ID]
+	})
+	s.options.Trace.Emit(tracing.Route, from.ID, "hop to %s", row.Prefix)
 	switch {
-	case referral.HasRoute:
-		s.sources = append(s.sources, from.Contact)
-		if referral.IsHot {
-			s.hotSourceCount++
-		}
-	case from.index < maxHops && len(referral.Monitors) > 0:
-		s.options.Trace.Emit(tracing.Route, from.ID, "hop to %s", referral.Prefix)
-		s.followReferral(from, referral)
-	}
-}
-
-// followReferral continues the path of from, and keeps the monitors that it does not ask as spares.
-func (s *search) followReferral(from hop, referral *message.Referral) {
-	width := 1
-	if referral.Prefix.Contains(s.key) && !s.isOwner(from) {
-		// The first of several members to answer is a near forwarder.
-		s.referrers, width = append(s.referrers, from.Contact), s.options.Width
-	}
-	for _, monitor := range referral.Monitors {
-		next := hop{monitor, from.index + 1, referral.Prefix}
-		switch {
-		case s.asked[next.ID] || !rpc.IsContactInScope(from.Contact, monitor):
-		case width > 0:
-			width--
-			s.requestReferral(next)
-		default:
-			s.spares = append(s.spares, next)
+	case isOwner:
+		// If the entries are silent, the proof of the referrer names others.
+		queued := slices.Insert(entries, min(len(entries), 2), from.Contact)
+		s.sources, s.backups = append(s.sources, queued[0]), append(s.backups, queued[1:]...)
+	case from.index < maxHops && len(entries) > 0:
+		s.requestReferral(hop{entries[0], from.index + 1})
+		for _, entry := range entries[1:] {
+			s.spares = append(s.spares, hop{entry, from.index + 1})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/directory"
@@ -73,7 +74,7 @@ func (q *entryQuery) startSearch() {
 	q.cancelSearch.Stop()
 	q.cancelSearch = r.Await(q.key, SearchOptions{Width: MaxWidth, Trace: q.trace}, func(route *Route) {
 		q.isAnswered = true
-		q.deliver(route.buildRow(r.env.Now(), r.distances, maxListedEntries).Entries)
+		q.deliver(route.buildRow(r.env.Now(), r.ranker.Distances, maxListedEntries).Entries)
 	})
 }
 
@@ -123,13 +124,13 @@ func (s *referralQueue) createBatches() {
 	if s.hedger == nil {
 		s.hedger, s.pending = fanout.NewHedger(r.env, r.transport, s.advance), map[identity.ID][]*fanout.Request{}
 	}
-	layout, isBurst := r.estimateLayout(), len(waiting)+len(s.batches) > message.MaxEntryTargets
+	layout, isBurst := r.estimateLayout(), len(waiting)+len(s.batches) > message.MaxReferralTargets
 	for _, q := range waiting {
 		if q.hopCount > 0 {
 			layout = directory.Layout(q.closest.Prefix.Length)
 		}
 		index := slices.IndexFunc(s.batches, func(b *referralBatch) bool {
-			return len(b.asked) == 0 && len(b.queries) < message.MaxEntryTargets && b.hopCount == q.hopCount && layout.FindSection(b.queries[0].key).Contains(q.key)
+			return len(b.asked) == 0 && len(b.queries) < message.MaxReferralTargets && b.hopCount == q.hopCount && layout.FindSection(b.queries[0].key).Contains(q.key)
 		})
 		if index < 0 {
 			index, s.batches = len(s.batches), append(s.batches, s.newBatch(q, layout, isBurst))
@@ -142,7 +143,7 @@ func (s *referralQueue) createBatches() {
 func (s *referralQueue) newBatch(first *entryQuery, layout directory.Layout, isBurst bool) *referralBatch {
 	b := &referralBatch{hopCount: first.hopCount, referrers: first.closest.Entries, width: MaxWidth}
 	if first.hopCount == 0 {
-		row := s.router.findRow(first.key.Prefix(ring.MaxDepth), s.router.distances, maxListedEntries)
+		row := s.router.findOwnRow(first.key)
 		for _, entry := range s.router.rankEntries(row.Entries) {
 			b.referrers = append(b.referrers, entry.Contact)
 		}
@@ -165,6 +166,7 @@ func (s *referralQueue) advance() {
 			delete(s.pending, id)
 		}
 	}
+	listBootstrapPeers := sync.OnceValue(s.listBootstrapPeers)
 	s.batches = slices.DeleteFunc(s.batches, func(b *referralBatch) bool {
 		if !slices.ContainsFunc(b.queries, b.isOpen) {
 			return true
@@ -172,7 +174,7 @@ func (s *referralQueue) advance() {
 		b.requests = slices.DeleteFunc(b.requests, isEnded)
 		mayContinue := true
 		for mayContinue && len(b.requests) < b.width && len(b.asked) < maxBatchRequests {
-			mayContinue = s.askNextReferrer(b)
+			mayContinue = s.askNextReferrer(b, listBootstrapPeers)
 		}
 		isWaiting := len(b.asked) < maxBatchRequests && (s.race.IsPending() || len(s.pending) > 0)
 		if len(b.requests) > 0 || isWaiting {
@@ -190,7 +192,7 @@ func (s *referralQueue) advance() {
 func isEnded(request *fanout.Request) bool { return !request.IsPending() }
 
 // askNextReferrer reports whether it has sent a request for b. Referrers of the other kind follow after two failures.
-func (s *referralQueue) askNextReferrer(b *referralBatch) bool {
+func (s *referralQueue) askNextReferrer(b *referralBatch, listBootstrapPeers func() []ring.Contact) bool {
 	r := s.router
 	isUnasked := func(contact ring.Contact) bool {
 		return contact.ID != r.transport.Self() && !slices.Contains(b.asked, contact.ID)
@@ -198,7 +200,7 @@ func (s *referralQueue) askNextReferrer(b *referralBatch) bool {
 	candidates := b.referrers
 	usesBootstrap := b.prefersBootstrap == (len(b.asked) < b.width+2)
 	if usesBootstrap || !slices.ContainsFunc(candidates, isUnasked) {
-		candidates = s.listBootstrapPeers()
+		candidates = listBootstrapPeers()
 		if !slices.ContainsFunc(candidates, isUnasked) && !s.startRace() {
 			candidates = b.referrers
 		}
@@ -242,14 +244,14 @@ func (s *referralQueue) startRace() bool {
 
 func (s *referralQueue) requestRows(b *referralBatch, to ring.Contact) {
 	r := s.router
-	m := &message.EntryRequest{Distances: r.distances, EntryCount: rowEntryCount}
+	m := &message.ReferralRequest{Distances: r.ranker.Distances, EntryCount: rowEntryCount}
 	for _, q := range b.queries {
 		if b.isOpen(q) {
 			m.Targets = append(m.Targets, q.key.Prefix(ring.MaxDepth))
 			q.trace.Emit(tracing.Route, to.ID, "request entry points from %s", to.Address)
 		}
 	}
-	if len(m.Targets) > message.MaxEntryTargets/2 {
+	if len(m.Targets) > message.MaxReferralTargets/2 {
 		m.EntryCount = burstEntryCount
 	}
 	// An unverified address can cost a second round trip.
@@ -260,7 +262,7 @@ func (s *referralQueue) requestRows(b *referralBatch, to ring.Contact) {
 	request := s.hedger.Add(rpc.AddTimeoutMargin(rtt*time.Duration(1+min(len(s.pending[to.ID]), 1))) + 2*r.transport.GetQueueDelay())
 	b.asked, b.requests, s.pending[to.ID] = append(b.asked, to.ID), append(b.requests, request), append(s.pending[to.ID], request)
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: true, IsNamedByRequester: b.hopCount > 0, ReplySize: len(m.Targets) * int(m.EntryCount) * entrySize}
-	rpc.Call(r.transport, to, m, options, func(reply *message.EntryReply, err error) {
+	rpc.Call(r.transport, to, m, options, func(reply *message.Referral, err error) {
 		request.End()
 		if err != nil {
 			r.ranker.AddOutcome(to.ID, false)

@@ -1,11 +1,10 @@
 // Package routing caches proven configurations, searches for missing ones, and answers the searches
 // of other peers.
 //
-// A request names only a prefix of the key, and the members that the requester already knows, which
-// the reply omits. The first peer that claims to be a member gets the request for the route and the
-// query together; its votes wait until the route is verified. A search races with the queries to a
-// route that has not been confirmed for long. The supervisor is the last contact, and is never
-// required. docs/lookups.md explains referrals.
+// A lookup starts at the entry points of package directory, whose pages the Router keeps fresh. Without a row for its key,
+// it asks for a referral. A request for a route names only a prefix of the key, and the members that the requester already
+// knows, which the reply omits. A search races with the queries to a route that has not been confirmed for long. The
+// supervisors are the last contacts, and are never required.
 package routing
 
 import (
@@ -16,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
@@ -46,7 +44,7 @@ var errNoBetterRoute = errors.New("peer knows no better route")
 type Options struct {
 	// Routes are cached routes from an earlier run. Those that fail verification are dropped.
 	Routes []*ring.Proof
-	// MaxRoutes limits the cache. Zero selects 1,024.
+	// MaxRoutes limits the cache. Zero selects 1,024, of which idle ones stay only up to about 2.5 MB.
 	MaxRoutes int
 	// IsPeer keeps the directory and the routes on which other peers rely. A client does so only while it makes many lookups.
 	IsPeer bool
@@ -71,8 +69,7 @@ type Router struct {
 	ranker    *fanout.Ranker
 	// bootstrap is Network.Bootstrap with the IDs that were discovered.
 	bootstrap []bootstrapPeer
-	// distances is empty until the measurement that isMeasuring marks has ended.
-	distances   directory.Distances
+	// isMeasuring is set once the measurement of ranker.Distances has begun.
 	isMeasuring bool
 	pages       pageSet
 	referrals   referralQueue
@@ -90,7 +87,8 @@ type Router struct {
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Router {
 	r := &Router{
 		env: e, transport: t, network: network, options: options, discoveries: map[int][]func(error){},
-		table: table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), byPrefix: map[keyspace.Prefix]*Route{}}, ranker: fanout.NewRanker(e, t),
+		table:  table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), evictsIdle: options.MaxRoutes == 0, byPrefix: map[keyspace.Prefix]*Route{}},
+		ranker: fanout.NewRanker(e, t),
 	}
 	r.pages.router, r.referrals.router = r, r
 	for _, contact := range network.Bootstrap {
@@ -107,7 +105,6 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 	r.options.Routes = nil
 	rpc.Handle(mux, r.handleRouteRequest)
 	rpc.Handle(mux, r.handleReferralRequest)
-	rpc.Handle(mux, r.handleEntryRequest)
 	rpc.Handle(mux, r.handlePageRequest)
 	if options.IsPeer {
 		rpc.Handle(mux, r.handleRouteOffer)

@@ -65,6 +65,21 @@ func TestCacheEvictsLeastRecentlyUsedRoute(t *testing.T) {
 	require.Equal(t, []string{"00*/0.1", "11*/0.1"}, listRefs(router))
 }
 
+func TestCacheKeepsHalfItsCapacityOfIdleRoutes(t *testing.T) {
+	c := static.New(t)
+	members, router := c.AddMembers(1), c.AddReader().Router
+	addRoute := func(index uint64) { router.Add(c.Certify(keyspace.Prefix{}.Extend(index, 10).String(), 1, members)) }
+	for index := range uint64(700) {
+		addRoute(index)
+	}
+	require.Len(t, router.Routes(), 700)
+	c.RunFor(10 * time.Minute)
+	require.NotNil(t, router.Find(keyspace.Key{}))
+	addRoute(700)
+	require.Len(t, router.Routes(), 513)
+	require.NotNil(t, router.Find(keyspace.Key{}))
+}
+
 func TestRouterDropsUnprovenCachedRoutes(t *testing.T) {
 	c := static.New(t)
 	require.Empty(t, c.AddReader(ring.Countersign(c.Owner, c.Certify("*", 1, c.AddMembers(1)).Config())).Router.Routes())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,15 +29,10 @@ const (
 	// maxPaths and maxHops bound the requests of one search.
 	maxPaths = 12
 	maxHops  = 6
-	// maxQueriedSources limits the calls of SearchOptions.OnSource.
-	maxQueriedSources = 3
 	// The numbers of members that must know nothing newer to end a refresh, and one in the background.
 	refreshConfirmations    = 6
 	backgroundConfirmations = 2
 )
-
-// SourceFunc queries source, and tells onFirstReply whether the reply names aggregators.
-type SourceFunc func(source ring.Contact, onFirstReply func(isRedirected bool))
 
 // SearchOptions describe one search.
 type SearchOptions struct {
@@ -47,9 +43,7 @@ type SearchOptions struct {
 	IsSuspect bool
 	// IsRetry says that an earlier search was of no use. The search then starts at a bootstrap peer.
 	IsRetry bool
-	// OnSource, if set, receives the first peers that claim to be members of the key's group.
-	OnSource SourceFunc
-	Trace    tracing.Tracer
+	Trace   tracing.Tracer
 
 	// ConfirmationCount, if positive, makes the search look beyond the cached route, until that many
 	// members know nothing newer.
@@ -67,7 +61,7 @@ const (
 )
 
 // search finds the route to one key. It follows referrals, which are small but prove nothing, on
-// independent paths, and fetches the proof from the first peer that offers it. No referral is
+// independent paths, and fetches the proof from the entry points that they name. No referral is
 // compared with that of another path, so a false one wastes only its own path.
 type search struct {
 	router  *Router
@@ -82,8 +76,8 @@ type search struct {
 	// widening becomes overdue when the search needs another path, and fetch when it needs another source.
 	widening, fetch *fanout.Request
 	cancelTimeout   env.Cancel
-	// asked holds the peers that were asked for a referral, or as the first peer of a path.
-	asked map[identity.ID]bool
+	// asked holds the peers that were asked for anything, and fetched those that were asked for the route.
+	asked, fetched map[identity.ID]bool
 	// pathCounts holds the number of paths that began in each cached group.
 	pathCounts map[*Route]int
 	// seedPeers, spares and bootstrapOrder hold further first peers of paths: from Options.ListSeedPeers,
@@ -95,11 +89,11 @@ type search struct {
 	bootstrapOrder []int
 	// supervisors are the last peers to ask for the route.
 	supervisors []ring.Contact
-	// sources have offered the route, and referrers have named members of the key's group. Neither
-	// has been asked for the route yet.
-	sources, referrers []ring.Contact
-	// sourceCount counts the sources that were asked, and hotSourceCount those that shed the reads of a hot key.
-	pathCount, outstandingCount, sourceCount, hotSourceCount int
+	// sources holds the first entry of each row of the key. backups holds the other entries, and the peers that have
+	// named them, so a false row delays no true one by more than one request. None has been asked for the route yet.
+	sources, backups []ring.Contact
+	// sourceCount counts those that were asked.
+	pathCount, outstandingCount, sourceCount int
 }
 
 // Resolve passes the route to key to onDone, from the cache if possible. With refresh it first
@@ -128,7 +122,7 @@ func (r *Router) Await(key keyspace.Key, options SearchOptions, onFound func(*Ro
 				onFound(found)
 				return
 			}
-			options.IsRetry, options.OnSource = true, nil
+			options.IsRetry = true
 			cancel = r.env.After(fanout.ComputeBackoff(r.env, attempt+1), func() { runSearch(attempt + 1) })
 		})
 	}
@@ -158,6 +152,7 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 
 func (s *search) start() {
 	s.state, s.asked, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
+	s.fetched = maps.Clone(s.asked)
 	s.chooseEntryPeers()
 	s.addDirectoryRow()
 	s.widening = s.awaitReply(s.estimatePathTimeout())
@@ -218,15 +213,10 @@ func (s *search) advance() {
 	}
 	// s.widening is always pending, and is no request.
 	countPending := func() int { return s.hedger.CountPending() - 1 }
-	if len(s.sources) == 0 && len(s.referrers) > 0 && countPending() == 0 {
-		// The named members are silent, but the proof names others.
-		s.startPath()
-		s.fetchRoute(takeFirst(&s.referrers))
-	}
 	if !s.fetch.IsPending() {
 		// A sixth of all monitors may collude, so one source at a time would often fail repeatedly.
-		for range min(len(s.sources), s.sourceCount+1, s.options.Width) {
-			s.askSource(takeFirst(&s.sources))
+		for range min(s.sourceCount+1, s.options.Width) {
+			s.askSource()
 		}
 	}
 	for !s.fetch.IsPending() && countPending() < s.options.Width {
@@ -235,7 +225,7 @@ func (s *search) advance() {
 		}
 	}
 	for countPending() == 0 && len(s.supervisors) > 0 {
-		if supervisor := takeFirst(&s.supervisors); !s.asked[supervisor.ID] {
+		if supervisor := takeFirst(&s.supervisors); !s.fetched[supervisor.ID] {
 			s.fetchRoute(supervisor)
 		}
 	}
@@ -250,35 +240,17 @@ func takeFirst[T any](queue *[]T) T {
 	return first
 }
 
-// askSource requests the route from source, and passes source to OnSource. A group cannot send its
-// route to all readers of a hot key, so those query first, and may take the route from an aggregator.
-func (s *search) askSource(source ring.Contact) {
-	onSource := s.options.OnSource
-	if s.sourceCount++; s.sourceCount == maxQueriedSources || s.hotSourceCount > 0 {
-		s.options.OnSource = nil
+// askSource requests the route from the next source that was not asked yet, if there is one.
+func (s *search) askSource() {
+	for _, queue := range []*[]ring.Contact{&s.sources, &s.backups} {
+		for len(*queue) > 0 {
+			if source := takeFirst(queue); !s.fetched[source.ID] {
+				s.sourceCount++
+				s.fetchRoute(source)
+				return
+			}
+		}
 	}
-	if onSource == nil || s.hotSourceCount == 0 {
-		if s.fetchRoute(source); onSource != nil {
-			onSource(source, func(bool) {})
-		}
-		return
-	}
-	query := s.awaitReply(s.estimateFetchTimeout(source.ID))
-	s.fetch = query
-	onSource(source, func(isRedirected bool) {
-		if !query.IsPending() {
-			return
-		}
-		s.sources = slices.Insert(s.sources, 0, source)
-		// One source alone may be faulty, and gets only its usual timeout.
-		if !isRedirected || s.hotSourceCount > 1 {
-			query.End()
-		}
-		if isRedirected && s.hotSourceCount > 1 {
-			s.fetch = s.awaitReply(pathTimeout)
-		}
-		s.advance()
-	})
 }
 
 // estimateFetchTimeout is bounded, because a source can inflate its own round-trip time.
@@ -290,7 +262,7 @@ func (s *search) estimateFetchTimeout(source identity.ID) time.Duration {
 func (s *search) fetchRoute(source ring.Contact) {
 	s.options.Trace.Emit(tracing.Route, source.ID, "request route from %s", source.Address)
 	fetch := s.awaitReply(s.estimateFetchTimeout(source.ID))
-	s.fetch = fetch
+	s.fetch, s.asked[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
 	s.router.Fetch(source, s.key, nil, func(found *Route, err error) {
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))

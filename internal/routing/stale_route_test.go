@@ -64,7 +64,7 @@ func feedRetiredRoutes(colluders []*static.Peer, proofs []*ring.Proof) {
 				}
 				request.Reply(m.BuildReply(served))
 			case *message.ReferralRequest:
-				request.Reply(&message.Referral{HasRoute: true})
+				request.Reply(&message.Referral{Rows: []message.Row{{Prefix: m.Targets[0]}}})
 			default:
 				return castVote(request)
 			}

@@ -3,18 +3,24 @@ package routing
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
 
-// maxRetiredRoutes limits the superseded routes that are kept, because their members go on
-// voting in them during a handoff.
-const maxRetiredRoutes = 16
+const (
+	// maxRetiredRoutes limits the superseded routes that are kept, because their members go on
+	// voting in them during a handoff.
+	maxRetiredRoutes = 16
+	// minIdleTime exceeds the intervals at which passes and watches use their routes.
+	minIdleTime = 3 * passInterval
+)
 
 // table is a bounded cache of routes. A route stays until newer ones cover its whole range.
 type table struct {
-	capacity int
+	capacity   int
+	evictsIdle bool
 	// routes is sorted by prefix, and byPrefix indexes it.
 	routes   []*Route
 	byPrefix map[keyspace.Prefix]*Route
@@ -70,13 +76,29 @@ func (t *table) insert(added *Route) {
 		return superseded
 	})
 	t.routes = slices.Delete(t.routes, start+len(kept), end)
-	if len(t.routes) >= t.capacity {
+	t.evictOldest(added.usedAt)
+	t.routes = slices.Insert(t.routes, t.findIndex(prefix), added)
+}
+
+// evictOldest makes room for one route. It also evicts idle routes while all weigh more than half the capacity.
+func (t *table) evictOldest(now time.Duration) {
+	weight := 0
+	for _, r := range t.routes {
+		weight += r.getWeight()
+	}
+	for len(t.routes) >= t.capacity || 2*weight > t.capacity {
 		oldest := slices.MinFunc(t.routes, func(a, b *Route) int { return cmp.Compare(a.usedAt, b.usedAt) })
+		if len(t.routes) < t.capacity && (!t.evictsIdle || now-oldest.usedAt < minIdleTime) {
+			return
+		}
+		weight -= oldest.getWeight()
 		t.unindex(oldest)
 		t.routes = slices.DeleteFunc(t.routes, func(r *Route) bool { return r == oldest })
 	}
-	t.routes = slices.Insert(t.routes, t.findIndex(prefix), added)
 }
+
+// getWeight returns the memory of r, in units of a countersigned route of about 5 kB.
+func (r *Route) getWeight() int { return 1 + 2*len(r.Proof.Steps) }
 
 // findOverlapping returns an interval of routes that includes all that overlap prefix, which is in byPrefix.
 func (t *table) findOverlapping(prefix keyspace.Prefix) (start, end int) {

@@ -32,17 +32,19 @@ func TestWalkFetchesOnlyTheLastRoute(t *testing.T) {
 
 func TestReadSurvivesFalseReferrals(t *testing.T) {
 	referrals := map[string]func(c *static.Cluster, target keyspace.Prefix) *message.Referral{
-		"empty":     func(*static.Cluster, keyspace.Prefix) *message.Referral { return &message.Referral{} },
-		"own route": func(*static.Cluster, keyspace.Prefix) *message.Referral { return &message.Referral{HasRoute: true} },
-		"no address": func(*static.Cluster, keyspace.Prefix) *message.Referral {
-			return &message.Referral{Monitors: make([]ring.Contact, 3)}
+		"empty": func(*static.Cluster, keyspace.Prefix) *message.Referral { return &message.Referral{} },
+		"no entry": func(_ *static.Cluster, target keyspace.Prefix) *message.Referral {
+			return &message.Referral{Rows: []message.Row{{Prefix: target}}}
+		},
+		"no address": func(_ *static.Cluster, target keyspace.Prefix) *message.Referral {
+			return &message.Referral{Rows: []message.Row{{Prefix: target, Entries: make([]ring.Contact, 3)}}}
 		},
 		"absent monitors": func(c *static.Cluster, target keyspace.Prefix) *message.Referral {
-			referral := &message.Referral{Prefix: target}
-			for range message.MaxReferralMonitors {
-				referral.Monitors = append(referral.Monitors, ring.Contact{ID: static.MakeKey(c.Random().Uint64()).ID(), Address: virtual.MakeAddress(1 << 19)})
+			row := message.Row{Prefix: target}
+			for range message.MaxRowEntries {
+				row.Entries = append(row.Entries, ring.Contact{ID: static.MakeKey(c.Random().Uint64()).ID(), Address: virtual.MakeAddress(1 << 19)})
 			}
-			return referral
+			return &message.Referral{Rows: []message.Row{row}}
 		},
 	}
 	for name, buildReferral := range referrals {
@@ -57,6 +59,8 @@ func TestReadSurvivesFalseReferrals(t *testing.T) {
 			}
 			for _, start := range proofs {
 				c.RequireRecord(c.AddReader(start), saved)
+				_, err := resolve(c, c.AddReader(start), saved.Key(), false)
+				require.NoError(t, err)
 			}
 		})
 	}

@@ -19,7 +19,7 @@ func init() {
 	// The requester asks no further source about so few changes.
 	registerTactic(tactic{strategy: "misroute", name: "false_rows", occasion: "page request", onReply: falsifyPage(FalseRowPeriod)})
 	registerTactic(tactic{strategy: "misroute", name: "frozen_page", occasion: "page request", onReply: confirmHeldEntries})
-	registerTactic(tactic{strategy: "misroute", name: "false_entries", occasion: "entry request", onRequest: sendFalseEntries})
+	registerTactic(tactic{strategy: "misroute", name: "false_referral", occasion: "referral request", onRequest: sendFalseReferral})
 	registerTactic(tactic{strategy: "misroute", name: "false_location", occasion: "registration", onCall: claimSharedLocation})
 }
 
@@ -79,13 +79,13 @@ func confirmHeldEntries(_ *Colluder, request *rpc.Request, _ message.Message) bo
 	return true
 }
 
-// sendFalseEntries names a group with the full prefix of each target.
-func sendFalseEntries(_ *Colluder, request *rpc.Request) bool {
-	asked, isEntryRequest := request.Message.(*message.EntryRequest)
-	if !isEntryRequest || !request.Address.IsValid() {
+// sendFalseReferral names a group with the full prefix of each target.
+func sendFalseReferral(_ *Colluder, request *rpc.Request) bool {
+	asked, isReferral := request.Message.(*message.ReferralRequest)
+	if !isReferral || !request.Address.IsValid() {
 		return false
 	}
-	reply := new(message.EntryReply)
+	reply := new(message.Referral)
 	for _, target := range asked.Targets {
 		reply.Rows = append(reply.Rows, buildFalseRow(target, request.Address.Addr(), min(int(asked.EntryCount), message.MaxRowEntries)))
 	}

@@ -124,8 +124,6 @@ func (p *peer) loadState(m message.Message) {
 	case *message.RouteRequest:
 		targets = append(targets, m.Target)
 	case *message.ReferralRequest:
-		targets = append(targets, m.Target)
-	case *message.EntryRequest:
 		targets = m.Targets
 	case *message.PageRequest:
 		bitCount := p.study.network.GenesisDepth - m.Page.Length

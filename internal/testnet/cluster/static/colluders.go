@@ -120,7 +120,7 @@ func ServeReferral(peers []*Peer, buildReferral func(target keyspace.Prefix) *me
 		p.Delay = time.Millisecond
 		p.Intercept = func(request *rpc.Request) bool {
 			if m, isRequest := request.Message.(*message.ReferralRequest); isRequest {
-				request.Reply(buildReferral(m.Target))
+				request.Reply(buildReferral(m.Targets[0]))
 				return true
 			}
 			return previous != nil && previous(request)
