@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/node"
@@ -170,7 +171,7 @@ func (r *recorder) exerciseBurst() {
 // exerciseDirectory sends the requests that only the clients of a large ring need.
 func (r *recorder) exerciseDirectory() {
 	member := ring.Contact{ID: r.Peers[1].Key.ID(), Address: r.Peers[1].Host.Address()}
-	for _, m := range []message.Message{new(message.PageRequest), new(message.ReferralRequest)} {
+	for _, m := range []message.Message{new(message.PageRequest), &message.ReferralRequest{Targets: make([]keyspace.Prefix, 1)}} {
 		r.Peers[0].Transport.Call(member, m, rpc.CallOptions{Timeout: time.Second}, func(_ message.Message, err error) { require.NoError(r.T, err) })
 	}
 	r.RunFor(2 * time.Second)

@@ -74,7 +74,7 @@ func (s *search) askEntryPeer() bool {
 		s.requestReferral(hop{Contact: takeFirst(&s.seedPeers)})
 		return true
 	}
-	if len(s.bootstrapOrder) == 0 {
+	if len(s.bootstrapOrder) == 0 || !s.hasBudget(true) {
 		return false
 	}
 	if hasID(s.router.bootstrap[s.bootstrapOrder[0]].Contact) {
@@ -109,8 +109,9 @@ func (r *Router) discoverBootstrapID(index int, onDone func(error)) {
 	if r.discoveries[index] = append(r.discoveries[index], onDone); len(r.discoveries[index]) > 1 {
 		return
 	}
-	startedAt := r.env.Now()
+	startedAt, settle := r.env.Now(), r.chargeRequest(r.bootstrap[index].Contact)
 	r.transport.Discover(r.bootstrap[index].Address, routeTimeout, func(id identity.ID, err error) {
+		settle(err == nil)
 		waiting := r.discoveries[index]
 		delete(r.discoveries, index)
 		if err == nil {

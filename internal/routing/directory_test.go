@@ -152,6 +152,54 @@ func TestBurstOfNewClientSharesItsReferrals(t *testing.T) {
 	require.Empty(t, client.Router.Routes())
 }
 
+func TestSlowAndLossyNetworkCausesNoMoreRequestsThanACalmOne(t *testing.T) {
+	slowtest.Skip(t)
+	r := startPagedRing(t)
+	// The groups have no voters, so the peers only search, as a lookup does whose route yields no votes.
+	measureRate := func(options routing.SearchOptions) float64 {
+		countDatagrams := func() (count uint64) {
+			for _, name := range []string{"discovery", "referral_request", "route_request", "page_request"} {
+				for _, p := range r.peers {
+					count += p.Endpoint.Stats().Sent[name].Datagrams
+				}
+			}
+			return count
+		}
+		var before uint64
+		for step := range 60 {
+			if step == 30 {
+				before = countDatagrams()
+			}
+			for _, p := range r.peers {
+				key := r.proofs[r.Random().IntN(len(r.proofs))].Config().Prefix.FirstKey()
+				p.After(10*time.Second, p.Router.Await(key, options, func(*routing.Route) {}))
+				p.After(10*time.Second, p.Router.AwaitEntries(key, nil, func([]routing.Entry) {}))
+			}
+			r.RunFor(7 * time.Second)
+		}
+		return float64(countDatagrams()-before) / float64(len(r.peers)*30*7)
+	}
+	calm := measureRate(routing.SearchOptions{ConfirmationCount: 1})
+	r.LossShare = 0.3
+	for _, p := range r.peers {
+		p.Delay += time.Second
+	}
+	slow := measureRate(routing.SearchOptions{Width: routing.MaxWidth, IsSuspect: true})
+	t.Logf("requests per peer-second: %.2f calm, %.2f slow", calm, slow)
+	require.LessOrEqual(t, slow, calm)
+
+	r.LossShare = 0
+	for _, p := range r.peers {
+		p.Delay -= time.Second
+	}
+	r.RunFor(20 * time.Second)
+	expected := r.proofs[0].Config()
+	r.replaceGroup(0, r.peers[:48])
+	found, err := resolve(r.Cluster, r.peers[95], expected.Prefix.FirstKey(), true)
+	require.NoError(t, err)
+	require.Equal(t, expected.Epoch+1, found.Config().Epoch)
+}
+
 func TestEntriesComeFromTheSupervisorIfNoPeerRefers(t *testing.T) {
 	c := static.New(t)
 	proof := c.Certify("*", 1, c.AddMembers(4))

@@ -41,7 +41,9 @@ func (r *Router) measureDistances(round int) {
 		return
 	}
 	for _, landmark := range landmarks {
-		r.discoverBootstrapID(landmark.Index, func(error) {})
+		if r.hasBudget(true, true) {
+			r.discoverBootstrapID(landmark.Index, func(error) {})
+		}
 	}
 	delay := ratelimit.ComputeBackoff(landmarkRoundInterval, maxLandmarkRetryDelay, max(round-landmarkRoundCount, 0))
 	r.env.After(env.AddJitter(r.env, delay), func() { r.measureDistances(round + 1) })

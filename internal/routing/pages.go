@@ -104,11 +104,11 @@ func (s *pageSet) advance() {
 	}
 	if len(s.pages) > 0 {
 		next := slices.MinFunc(s.pages, func(a, b *page) int { return cmp.Compare(a.dueAt, b.dueAt) })
-		if next.dueAt <= now {
+		if next.dueAt <= now && r.hasBudget(false, true) {
 			s.refresh(next)
 			return
 		}
-		delay = min(delay, next.dueAt-now)
+		delay = min(delay, max(next.dueAt-now, pageRequestSpacing))
 	}
 	r.env.After(delay, s.advance)
 }
@@ -180,7 +180,9 @@ func (s *pageSet) requestPage(p *page, source ring.Contact) {
 	p.sources = append(p.sources[max(len(p.sources)-maxQuickRequests+1, 0):], source.ID)
 	request := p.BuildRequest(r.ranker.Distances, uint16(r.env.Random().Uint32()))
 	options := rpc.CallOptions{Timeout: pageTimeout, Once: true}
+	settle := r.chargeRequest(source)
 	rpc.Call(r.transport, source, request, options, func(reply *message.PageReply, err error) {
+		settle(err == nil)
 		if err != nil || len(reply.Rows) == 0 {
 			p.failedAt = r.env.Now()
 			s.finishRefresh(p, false)

@@ -25,7 +25,7 @@ type hop struct {
 
 // startPath sends the first request of a new path, and reports whether any peer is left for that.
 func (s *search) startPath() bool {
-	if s.pathCount == maxPaths {
+	if s.pathCount == maxPaths || !s.hasBudget(false) {
 		return false
 	}
 	position := s.pathCount % entryPeriod
@@ -134,7 +134,9 @@ func (s *search) requestReferral(to hop) {
 	request := s.awaitReply(r.ranker.EstimateTimeout(to.ID))
 	s.asked[to.ID] = true
 	s.outstandingCount++
+	settle := r.chargeRequest(to.Contact)
 	rpc.Call(r.transport, to.Contact, m, options, func(referral *message.Referral, err error) {
+		settle(err == nil)
 		if err != nil {
 			r.forgetBootstrapID(to.Contact)
 		} else if s.state == searchRunning && len(referral.Rows) > 0 {
@@ -156,7 +158,7 @@ func (s *search) followReferral(from hop, row message.Row) {
 		// If the entries are silent, the proof of the referrer names others.
 		queued := slices.Insert(entries, min(len(entries), 2), from.Contact)
 		s.sources, s.backups = append(s.sources, queued[0]), append(s.backups, queued[1:]...)
-	case from.index < maxHops && len(entries) > 0:
+	case from.index < maxHops && len(entries) > 0 && s.hasBudget(false):
 		s.requestReferral(hop{entries[0], from.index + 1})
 		for _, entry := range entries[1:] {
 			s.spares = append(s.spares, hop{entry, from.index + 1})

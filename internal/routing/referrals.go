@@ -206,7 +206,7 @@ func (s *referralQueue) askNextReferrer(b *referralBatch, listBootstrapPeers fun
 		}
 	}
 	for _, contact := range candidates {
-		if isUnasked(contact) && len(s.pending[contact.ID]) < maxReferrerBacklog {
+		if isUnasked(contact) && len(s.pending[contact.ID]) < maxReferrerBacklog && r.hasBudget(r.isCentral(contact), false) {
 			s.requestRows(b, contact)
 			return true
 		}
@@ -231,7 +231,7 @@ func (s *referralQueue) startRace() bool {
 		return true
 	}
 	for _, index := range r.env.Random().Perm(len(r.bootstrap)) {
-		if startedCount < raceWidth && r.bootstrap[index].rtt == 0 {
+		if startedCount < raceWidth && r.bootstrap[index].rtt == 0 && r.hasBudget(true, false) {
 			startedCount++
 			r.discoverBootstrapID(index, func(error) { s.advance() })
 		}
@@ -262,7 +262,9 @@ func (s *referralQueue) requestRows(b *referralBatch, to ring.Contact) {
 	request := s.hedger.Add(rpc.AddTimeoutMargin(rtt*time.Duration(1+min(len(s.pending[to.ID]), 1))) + 2*r.transport.GetQueueDelay())
 	b.asked, b.requests, s.pending[to.ID] = append(b.asked, to.ID), append(b.requests, request), append(s.pending[to.ID], request)
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: true, IsNamedByRequester: b.hopCount > 0, ReplySize: len(m.Targets) * int(m.EntryCount) * entrySize}
+	settle := r.chargeRequest(to)
 	rpc.Call(r.transport, to, m, options, func(reply *message.Referral, err error) {
+		settle(err == nil)
 		request.End()
 		if err != nil {
 			r.ranker.AddOutcome(to.ID, false)

@@ -79,6 +79,8 @@ type Router struct {
 	hintedAt time.Duration
 	// repairs limits the searches that other peers cause.
 	repairs ratelimit.Bucket
+	// peerBudget is for all requests of searches, and centralBudget also for those to bootstrap peers and supervisors.
+	peerBudget, centralBudget requestBudget
 	// running and waiting hold the unfinished searches.
 	running, waiting []*search
 }
@@ -212,6 +214,17 @@ func hasID(contact ring.Contact) bool { return contact.ID != ring.Contact{}.ID }
 // Fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone
 // receives a verified route, which need not contain key.
 func (r *Router) Fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*Route, error)) {
+	startedAt := r.env.Now()
+	r.fetch(from, key, exact, func(found *Route, err error) {
+		if err == nil && r.env.Now()-startedAt <= timelyReplyTime {
+			// The network works, so searches may go on.
+			r.addCost(-1, false)
+		}
+		onDone(found, err)
+	})
+}
+
+func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*Route, error)) {
 	// With cached routes there are other peers to ask, which is better than retransmission.
 	r.requestRoute(from, key, exact, rpc.CallOptions{Timeout: routeTimeout, Once: len(r.table.routes) > 0}, onDone)
 }

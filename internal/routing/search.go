@@ -224,7 +224,7 @@ func (s *search) advance() {
 			break
 		}
 	}
-	for countPending() == 0 && len(s.supervisors) > 0 {
+	for countPending() == 0 && len(s.supervisors) > 0 && s.hasBudget(true) {
 		if supervisor := takeFirst(&s.supervisors); !s.fetched[supervisor.ID] {
 			s.fetchRoute(supervisor)
 		}
@@ -232,6 +232,10 @@ func (s *search) advance() {
 	if s.outstandingCount == 0 && countPending() == 0 {
 		s.finish()
 	}
+}
+
+func (s *search) hasBudget(isCentral bool) bool {
+	return s.router.hasBudget(isCentral, s.options.isBackground)
 }
 
 func takeFirst[T any](queue *[]T) T {
@@ -243,7 +247,7 @@ func takeFirst[T any](queue *[]T) T {
 // askSource requests the route from the next source that was not asked yet, if there is one.
 func (s *search) askSource() {
 	for _, queue := range []*[]ring.Contact{&s.sources, &s.backups} {
-		for len(*queue) > 0 {
+		for len(*queue) > 0 && s.hasBudget(false) {
 			if source := takeFirst(queue); !s.fetched[source.ID] {
 				s.sourceCount++
 				s.fetchRoute(source)
@@ -264,7 +268,9 @@ func (s *search) fetchRoute(source ring.Contact) {
 	fetch := s.awaitReply(s.estimateFetchTimeout(source.ID))
 	s.fetch, s.asked[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
-	s.router.Fetch(source, s.key, nil, func(found *Route, err error) {
+	settle := s.router.chargeRequest(source)
+	s.router.fetch(source, s.key, nil, func(found *Route, err error) {
+		settle(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
 		isFound := found != nil && found.Config.Prefix.Contains(s.key)
 		if isUnchanged {

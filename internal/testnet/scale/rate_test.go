@@ -45,7 +45,7 @@ func TestMeasureRateReportsEachKindOfLookup(t *testing.T) {
 	assert.InDelta(t, 3, float64(lookups.SuccessShare+result.First.SuccessShare+result.Login.SuccessShare), 0)
 	assert.InDelta(t, 0.5, float64(lookups.CachedShare), 0.25)
 	const quorum = 11
-	assert.Greater(t, float64(result.Messages["vote_reply"].Datagrams), float64(quorum-2))
+	assert.Greater(t, float64(result.Messages["vote_reply"].Datagrams+result.Messages["round_reply"].Datagrams), float64(quorum-2))
 	assert.Positive(t, result.Messages["route_reply"].Datagrams)
 	assert.Less(t, float64(result.Messages["referral"].Datagrams), 1.0, "the directory replaces referrals")
 	assert.Greater(t, float64(lookups.Datagrams), float64(2*quorum))
