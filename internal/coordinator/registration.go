@@ -21,6 +21,9 @@ func (s *Supervisor) handlePuzzleRequest(request *rpc.Request, puzzleRequest *me
 	if index := slices.IndexFunc(puzzleRequest.Known, s.isMissing); index >= 0 {
 		reply.Missing = &puzzleRequest.Known[index]
 	}
+	if s.network.Update != nil {
+		reply.Revision = s.network.Revision
+	}
 	reply.WriteLease = s.grantWriteLease()
 	request.Reply(reply)
 }

@@ -211,6 +211,7 @@ func TestSupervisorIsAddedAndTheFirstRemovedWhileTheNetworkRuns(t *testing.T) {
 	n.publishSupervisors(n.Parameters.Supervisor, added.Contact)
 	n.StartSupervisor(added)
 	n.WaitUntil(10*time.Minute, func() bool { return added.Status().State == coordinator.StateRunning })
+	n.WaitUntil(5*time.Minute, func() bool { return added.Status().EntryCount == len(n.Peers) })
 
 	n.publishSupervisors(added.Contact)
 	n.StartSupervisor(added)

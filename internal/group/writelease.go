@@ -1,14 +1,13 @@
 package group
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -19,13 +18,19 @@ import (
 // leaseRenewal is the state of a member in obtaining the write lease of its range.
 type leaseRenewal struct {
 	// leaseDueSince is zero while the lease needs no renewal.
-	leaseDueSince, leaseRequestedAt time.Duration
-	leaseRequestCount               int
+	leaseDueSince, leaseRequestedAt, leaseRoundStartedAt time.Duration
+	// leaseRounds are the requests to other members that are in progress.
+	leaseRounds       []*leaseRound
+	leaseRequestCount int
 	// isCutOff is set while the member suspects so many others that the rest could grant it no lease.
 	isCutOff bool
 }
 
 func (m *membership) isFenced() bool { return !m.leases.Covers(m.config.Prefix, 0) }
+
+func (m *membership) needsLease() bool {
+	return !m.state.Has(lifecycle.Stopped) && !m.leases.Covers(m.config.Prefix, m.timing.leaseMargin)
+}
 
 // renewWriteLease runs at each tick.
 func (m *membership) renewWriteLease() {
@@ -42,9 +47,11 @@ func (m *membership) renewWriteLease() {
 	}
 	m.manager.requestSupervisorLease(m.slot + m.leaseRequestCount)
 	m.leaseRequestCount++
-	// The supervisor's grant spares a group that starts as a whole one request for each pair of members.
+	// A supervisor's grant, also a slow one, spares the requests to the members.
 	delay := m.timing.overdue
-	if m.isFenced() && m.state.Has(lifecycle.Joined) && len(m.predecessors) > 0 {
+	if !m.isFenced() {
+		delay = m.timing.leaseMargin / 4
+	} else if m.state.Has(lifecycle.Joined) && len(m.predecessors) > 0 {
 		delay = 0
 	}
 	m.env.After(delay, m.requestMemberLeases)
@@ -57,6 +64,9 @@ func (m *membership) revokeLeaseIfCutOff() {
 	if isCutOff != m.isCutOff && !m.state.Has(lifecycle.Promised) {
 		m.isCutOff, m.leaseDueSince, m.leaseRequestedAt = isCutOff, 0, 0
 		m.leases.Revoke(m.config.Prefix)
+		for _, round := range m.leaseRounds {
+			round.stop()
+		}
 	}
 }
 
@@ -82,14 +92,14 @@ func (g *Manager) requestSupervisorLease(index int) {
 	}
 	acceptReply := g.StartLeaseRequest()
 	for offset := range min(2, g.network.CountSupervisors()) {
-		g.callForLease(g.network.GetSupervisor(index+offset), keyspace.Prefix{}, callTimeout, acceptReply)
+		g.callForLease(g.network.GetSupervisor(index+offset), keyspace.Prefix{}, acceptReply)
 	}
 }
 
-func (s *services) callForLease(
-	to ring.Contact, prefix keyspace.Prefix, timeout time.Duration, onReply func(*message.WriteLeaseReply),
-) env.Cancel {
-	request, options := &message.WriteLeaseRequest{Prefix: prefix}, rpc.CallOptions{Timeout: timeout}
+// callForLease sends one datagram. It waits for the reply longer than the failure detector would, so that slow links alone
+// do not end a lease.
+func (s *services) callForLease(to ring.Contact, prefix keyspace.Prefix, onReply func(*message.WriteLeaseReply)) env.Cancel {
+	request, options := &message.WriteLeaseRequest{Prefix: prefix}, rpc.CallOptions{Timeout: s.timing.pause, Once: true}
 	return rpc.Call(s.transport, to, request, options, func(reply *message.WriteLeaseReply, err error) {
 		if err == nil {
 			onReply(reply)
@@ -100,7 +110,11 @@ func (s *services) callForLease(
 // requestMemberLeases also asks the predecessors of a fenced member. Its own configuration may have too few members
 // with a lease, as after a merge, whose members hold that of one half.
 func (m *membership) requestMemberLeases() {
-	if m.state.Has(lifecycle.Stopped) || m.leases.Covers(m.config.Prefix, m.timing.leaseMargin) {
+	m.leaseRounds = slices.DeleteFunc(m.leaseRounds, func(round *leaseRound) bool { return round.isStopped })
+	if !m.needsLease() || len(m.leaseRounds) > 0 {
+		return
+	}
+	if !m.tryStartInterval(&m.leaseRoundStartedAt, min((m.env.Now()-m.leaseDueSince)*2/3, m.network.Timing.Lease/2)) {
 		return
 	}
 	for _, predecessor := range m.predecessors {
@@ -109,52 +123,10 @@ func (m *membership) requestMemberLeases() {
 			prefix = m.config.Prefix
 		}
 		if !m.leases.Covers(prefix, 0) {
-			m.requestGroupLease(predecessor.config, prefix)
+			m.startLeaseRound(predecessor.config, prefix)
 		}
 	}
-	m.requestGroupLease(m.config, m.config.Prefix)
-}
-
-// requestGroupLease needs the grants of more than FaultLimit members of config, of which one is honest. It waits
-// for them longer than the failure detector would, so that slow or lossy links alone do not end a lease.
-//
-// It first asks a few more members than it needs, and the others only if those are late or refuse.
-func (s *services) requestGroupLease(config *ring.Config, prefix keyspace.Prefix) {
-	request, others := s.leases.StartRequest(), s.listOtherSlots(config)
-	unasked, grantCount, isComplete := others, 0, false
-	var cancels []env.Cancel
-	countGrants := func() {
-		requiredCount := config.FaultLimit() + 1
-		if others != config.AllSlots() && s.leases.Covers(prefix, 0) {
-			// The member counts itself, but renews alone only in a group of one.
-			requiredCount = min(max(1, config.FaultLimit()), others.Count())
-		}
-		if !isComplete && grantCount >= requiredCount {
-			isComplete = true
-			s.leases.Add(request, prefix)
-			cancelAll(cancels)
-		}
-	}
-	var askMembers func(count int)
-	handleReply := func(reply *message.WriteLeaseReply) {
-		if s.isUsableGrant(reply) {
-			grantCount++
-			countGrants()
-		} else {
-			askMembers(1)
-		}
-	}
-	askMembers = func(count int) {
-		responsive, direct := ^s.detector.ListSuspects(config), config.Reachable()
-		for ; count > 0 && unasked != 0 && !isComplete; count-- {
-			slot := s.pickSlot(cmp.Or(unasked&responsive&direct, unasked&responsive, unasked))
-			unasked = unasked.Without(slot)
-			cancels = append(cancels, s.callForLease(config.Contact(slot), prefix, s.timing.pause, handleReply))
-		}
-	}
-	countGrants()
-	askMembers(config.FaultLimit() + 2 + config.FaultLimit()/4)
-	cancels = append(cancels, overload.StartTimer(s.env, s.transport, s.timing.overdue, overload.Reply, func() { askMembers(config.Size()) }))
+	m.startLeaseRound(m.config, m.config.Prefix)
 }
 
 func (g *Manager) handleWriteLeaseRequest(request *rpc.Request, m *message.WriteLeaseRequest) {

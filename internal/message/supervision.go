@@ -92,6 +92,8 @@ type PuzzleReply struct {
 	WriteLease WriteLeaseReply
 	// Source is the address of the request, which selects the shard of the peer.
 	Source netip.AddrPort
+	// Revision is that of the supervisor's signed network file, or zero. A peer without a slot has no other news of it.
+	Revision uint64
 }
 
 // Code implements wire.Value.
@@ -100,6 +102,7 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	wire.Slice(c, &m.SeedPeers, MaxSeedPeers)
 	wire.Optional(c, &m.Missing)
 	m.WriteLease.Code(c)
+	wire.Uint(c, &m.Revision)
 	c.Address(&m.Source)
 }
 

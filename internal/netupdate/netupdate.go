@@ -32,6 +32,8 @@ import (
 const (
 	// checkSize is the number of peers that a check asks. All of them must collude to hide an update.
 	checkSize = 3
+	// maxCheckRequests ends a check whose peers do not answer.
+	maxCheckRequests = 2 * checkSize
 	// minCheckInterval limits the checks that invalid signatures cause.
 	minCheckInterval = time.Second
 	// bootstrapCheckLeases separates two answered checks of a bootstrap peer.
@@ -65,7 +67,8 @@ type Service struct {
 	network *ring.Network
 	options Options
 	// checkedPeers have answered in the current check, or still may.
-	checkedPeers []identity.ID
+	checkedPeers      []identity.ID
+	checkRequestCount int
 	// checkedAt is when that check began, or zero.
 	checkedAt time.Duration
 	// mayBeOutdated is set by any thread that has met an unknown signature or reset since then.
@@ -96,13 +99,13 @@ func (s *Service) Call(to ring.Contact, m message.Message, options rpc.CallOptio
 		interval = min(interval, minCheckInterval)
 	}
 	if now := s.env.Now(); !env.IsRecent(s.checkedAt, now, interval) {
-		s.checkedPeers, s.checkedAt = nil, max(now, 1)
+		s.checkedPeers, s.checkRequestCount, s.checkedAt = nil, 0, max(now, 1)
 		s.mayBeOutdated.Store(false)
 		if s.isClient() || s.options.HasClientRole != nil && s.options.HasClientRole() {
 			s.checkBootstrapPeer()
 		}
 	}
-	if len(s.checkedPeers) < checkSize && !options.IsNamedByRequester {
+	if len(s.checkedPeers) < checkSize && s.checkRequestCount < maxCheckRequests && !options.IsNamedByRequester {
 		s.extendCheck(to)
 	}
 	return s.Transport.Call(to, m, options, onReply)
@@ -152,6 +155,7 @@ func (s *Service) extendCheck(peer ring.Contact) {
 		return
 	}
 	s.checkedPeers = append(s.checkedPeers, peer.ID)
+	s.checkRequestCount++
 	s.compareRevisions(peer, func() {
 		s.checkedPeers = slices.DeleteFunc(s.checkedPeers, func(id identity.ID) bool { return id == peer.ID })
 	})
@@ -193,8 +197,9 @@ func (s *Service) compareRevisions(peer ring.Contact, onFailure func()) {
 }
 
 func (s *Service) sendRevision(peer ring.Contact, onFailure func()) {
-	request := s.describeRevision()
-	rpc.Call(s.Transport, peer, request, rpc.CallOptions{Timeout: callTimeout, ReplySize: updateSize}, func(reply *message.NetworkRevision, err error) {
+	// Each check asks several peers, so none retransmits.
+	request, options := s.describeRevision(), rpc.CallOptions{Timeout: callTimeout, ReplySize: updateSize, Once: !s.network.IsSupervisor(peer.ID)}
+	rpc.Call(s.Transport, peer, request, options, func(reply *message.NetworkRevision, err error) {
 		if err != nil {
 			onFailure()
 			return

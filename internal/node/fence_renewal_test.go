@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -37,4 +38,36 @@ func TestKnownBugLoneSurvivorOfASmallGroupLosesItsWriteLease(t *testing.T) {
 		n.RestartSupervisor()
 		n.writeWhenWritable(time.Minute)
 	})
+}
+
+// The calm run has no supervisor, so its members renew each other's leases.
+func TestLeasesAndRegistrationsBackOffOnSlowOrSilentLinks(t *testing.T) {
+	slowtest.Skip(t)
+	const duration = 10 * time.Minute
+	n := startResettableGroup(t, 31)
+	measureRate := func(delay time.Duration, lossShare float64) float64 {
+		n.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+			if n.Random().Float64() >= lossShare {
+				n.Deliver(delay, packet)
+			}
+		})
+		countRequests := func() (count int) {
+			for _, name := range []string{"write_lease_request", "network_revision", "puzzle_request", "registration"} {
+				count += n.CountDatagrams(name)
+			}
+			return count
+		}
+		firstCount := countRequests()
+		n.RunFor(duration)
+		rate := float64(countRequests()-firstCount) / float64(len(n.Peers)) / duration.Seconds()
+		t.Logf("delay %s, loss %.2f: %.3f requests per peer and second", delay, lossShare, rate)
+		return rate
+	}
+	measureRate(virtual.DefaultDelay, 0)
+	slowRate := measureRate(3*time.Second, 0.3)
+	n.SupervisorHost.Kill()
+	calmRate := measureRate(virtual.DefaultDelay, 0)
+	silentRate := measureRate(0, 1)
+	require.Less(t, calmRate, 0.25)
+	require.Less(t, max(slowRate, silentRate), 1.5*calmRate)
 }

@@ -23,6 +23,7 @@ const (
 	renewalsPerLease = 3
 	firstRetryDelay  = time.Second
 	callTimeout      = 4 * time.Second
+	maxCallTimeout   = 15 * time.Second
 	// renewalRetriesPerLease sets the first retry of a renewal, which is not urgent. Prompt retries from
 	// all peers would overload a supervisor that returns from a short outage.
 	renewalRetriesPerLease = 10
@@ -58,7 +59,7 @@ type Options struct {
 	IsResigning func() bool
 	// Build is advertised to the supervisor.
 	Build capabilities.Build
-	// OnUnanswered, if set, runs when the supervisor does not answer: it may have a new key or address.
+	// OnUnanswered, if set, runs when a supervisor has a newer network file, or does not answer and may have a new key or address.
 	OnUnanswered func()
 	// StartLeaseRequest, if set, runs before each PuzzleRequest. Its result receives PuzzleReply.WriteLease.
 	StartLeaseRequest func() (acceptReply func(*message.WriteLeaseReply))

@@ -53,6 +53,14 @@ func (s *session) scheduleRenewal() {
 	s.scheduleAttempt(env.AddJitter(s.env, s.network.Timing.Lease/renewalsPerLease))
 }
 
+// getTimeout grows with the retry delay after a failure, so that a path with a long queue ends the retries.
+func (s *session) getTimeout() time.Duration {
+	if s.failureCount == 0 {
+		return callTimeout
+	}
+	return min(max(callTimeout, s.retryDelay/4), maxCallTimeout)
+}
+
 func (s *session) refresh() {
 	s.retryDelay = firstRetryDelay
 	s.scheduleAttempt(refreshDelay)
@@ -89,7 +97,7 @@ func (s *session) requestPuzzle() {
 	}
 	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
 	// Following a moved supervisor's probes would hide from it that most peers lack its address.
-	options := rpc.CallOptions{Timeout: callTimeout, Once: s.unansweredAt != 0, IsAddressFixed: true}
+	options := rpc.CallOptions{Timeout: s.getTimeout(), Once: s.unansweredAt != 0, IsAddressFixed: true}
 	if request.NeedsSeedPeers {
 		options.ReplySize = puzzleReplySize
 	}
@@ -101,6 +109,9 @@ func (s *session) requestPuzzle() {
 		if err == nil {
 			acceptLease(&reply.WriteLease)
 			s.unansweredAt = 0
+			if reply.Revision > s.network.Revision && s.options.OnUnanswered != nil {
+				s.options.OnUnanswered()
+			}
 			s.acceptPuzzle(reply, proofs)
 			return
 		}
@@ -160,7 +171,7 @@ func (s *session) solvePuzzle(registration *message.Registration, firstNonce uin
 func (s *session) sendRegistration(registration *message.Registration) {
 	s.puzzleIssuedAt = registration.Puzzle.IssuedAt
 	sentAt, lease := s.env.Now(), s.network.Timing.Lease
-	options := rpc.CallOptions{Timeout: callTimeout}
+	options := rpc.CallOptions{Timeout: s.getTimeout()}
 	s.cancelStep = rpc.Call(s.transport, s.getSupervisor(), registration, options, func(reply *message.RegistrationReply, err error) {
 		if err != nil {
 			s.scheduleRetry(errUnanswered)
