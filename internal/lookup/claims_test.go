@@ -53,7 +53,7 @@ func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 			return &message.ReadResult{Ref: own.Ref, Base: []message.Vote{own}}
 		},
 		"held": func(own message.Vote) message.Message {
-			return &message.ReadAck{IsMember: true, Ref: own.Ref, IsPooled: true}
+			return &message.ReadAck{IsMember: true, Ref: own.Ref, HoldMillis: 60_000}
 		},
 		"no member":    func(message.Vote) message.Message { return &message.ReadAck{} },
 		"busy":         func(message.Vote) message.Message { return &message.Busy{} },

@@ -3,6 +3,7 @@ package message
 import (
 	"crypto/sha256"
 	"math/bits"
+	"time"
 
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
@@ -13,6 +14,7 @@ import (
 )
 
 func init() {
+	register[Accusation](231, "accusation", PriorityControl)
 	register[SharedRead](232, "shared_read", PriorityControl)
 	register[ReadAck](233, "read_ack", PriorityNormal)
 	register[ReadResult](234, "read_result", PriorityControl)
@@ -31,6 +33,8 @@ const (
 	MaxReadEntries = 6
 	// AbbreviatedKeySize is the length, in bytes, by which a Round names a key that its leader stores.
 	AbbreviatedKeySize = 8
+	// MaxHold limits the time for which a read waits for others to share its round.
+	MaxHold = 600 * time.Millisecond
 	// FullShare is the RelayedResults.Share of a leader that accepts every read.
 	FullShare = 255
 )
@@ -120,8 +124,8 @@ type ReadAck struct {
 	// IsMember says that the sender votes on the first key, in Ref.
 	IsMember bool
 	Ref      ring.Ref
-	// IsPooled says that the read waits for others to share its round.
-	IsPooled bool
+	// HoldMillis is the longest time for which the read may wait for others to share its round.
+	HoldMillis uint16
 	// HasNewer says that the sender holds a version above SharedRead.Known.
 	HasNewer bool
 	// Records is in the order of the keys, with nil for each record that is absent, known, or left out for its size.
@@ -130,7 +134,8 @@ type ReadAck struct {
 
 // Code implements wire.Value.
 func (m *ReadAck) Code(c *wire.Codec) {
-	c.Flags(&m.IsMember, &m.IsPooled, &m.HasNewer)
+	c.Flags(&m.IsMember, &m.HasNewer)
+	wire.Uint(c, &m.HoldMillis)
 	m.Ref.Code(c)
 	wire.SliceFunc(c, &m.Records, MaxReadKeys, wire.Optional[record.Record])
 }
@@ -348,4 +353,20 @@ type Disclosure struct {
 func (m *Disclosure) Code(c *wire.Codec) {
 	m.ID.Code(c)
 	m.Secret.Code(c)
+}
+
+// Accusation is a one-way message to the other monitors of Ref, whose sender has found Leader slow or faulty. It
+// replaces the previous one of that sender.
+type Accusation struct {
+	Ref    ring.Ref
+	Leader identity.ID
+	// Seconds is how long the entries should prefer other leaders.
+	Seconds uint16
+}
+
+// Code implements wire.Value.
+func (m *Accusation) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	m.Leader.Code(c)
+	wire.Uint(c, &m.Seconds)
 }

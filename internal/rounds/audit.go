@@ -33,12 +33,12 @@ func (s *Server) handleDisclosure(request *rpc.Request, m *message.Disclosure) {
 		}
 	default:
 		s.transport.Send(read.config.Contact(read.supplier.slot), m)
-		state := s.countFailure(read.supplier, 2*lossWeight)
+		state := s.countFailure(read.supplier, lossWeight)
 		switch {
 		case invalid.Count() > read.config.FaultLimit():
-			state.suspectedUntil = s.env.Now() + forgerExclusion
+			s.suspectLeader(read.supplier, forgerExclusion)
 		case state.score >= suspectScore:
-			s.suspectLeader(state)
+			s.suspectLeader(read.supplier, state.computeSuspicion(s.env.Now()))
 		}
 	}
 }

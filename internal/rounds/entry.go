@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 
 	"pollen.example/pollen/internal/message"
@@ -53,7 +54,10 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		}
 		s.startRead(read, m)
 	}
-	ack := &message.ReadAck{IsMember: true, Ref: config.Ref, IsPooled: read.isPooled}
+	ack := &message.ReadAck{IsMember: true, Ref: config.Ref}
+	if read.isPooled {
+		ack.HoldMillis = uint16(s.computeHoldLimit().Milliseconds())
+	}
 	for index, vote := range votes {
 		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
 	}
@@ -100,22 +104,27 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 	s.routeRead(read)
 }
 
-// routeRead passes read to the first candidate that is trusted and has the capacity.
+// routeRead passes read to the first of the most trusted candidates that has the capacity.
 func (s *Server) routeRead(read *servedRead) {
-	if !s.shouldPool(read) && slices.ContainsFunc(read.entries, func(slot int) bool { return s.offerRead(read, slot) }) {
+	levels := s.rateCandidates(read.config)
+	offerRead := func(slots []int) bool {
+		slots = slices.Clone(slots)
+		slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(levels[a], levels[b]) })
+		return slices.ContainsFunc(slots, func(slot int) bool {
+			return (levels[slot] < suspected || read.isPooled || read.config.Members[slot].ID == s.transport.Self()) && s.offerRead(read, slot)
+		})
+	}
+	if !read.isPooled && !s.shouldPool(read) && offerRead(read.entries) {
 		return
 	}
 	read.isPooled = true
-	for slot := range read.config.Monitors().All() {
-		if s.offerRead(read, slot) {
-			return
-		}
+	if !offerRead(slices.Collect(read.config.Monitors().All())) {
+		// The admission of the read has shown that the local queues are short enough.
+		s.leadRead(read, s.computeHold())
 	}
-	// The admission of the read has shown that the local queues are short enough.
-	s.leadRead(read, s.computeHold())
 }
 
-// offerRead makes the member in slot the leader of read if it is suitable, and reports whether it is.
+// offerRead makes the member in slot the leader of read unless it lacks the capacity, and reports whether it has.
 func (s *Server) offerRead(read *servedRead, slot int) bool {
 	id := read.config.Members[slot].ID
 	switch {
@@ -124,10 +133,10 @@ func (s *Server) offerRead(read *servedRead, slot int) bool {
 			return false
 		}
 		s.leadRead(read, s.selectHold(read.isPooled))
-	case read.declined.Has(slot) || !s.isSuitableLeader(read, id):
+	case read.declined.Has(slot) || !s.mayAccept(read, id):
 		return false
 	default:
-		s.relayRead(read, slot, read.isPooled)
+		s.relayRead(read, slot)
 	}
 	return true
 }

@@ -12,10 +12,14 @@ import (
 )
 
 const (
-	// MaxHold is the longest time for which a pooled read waits for others.
-	MaxHold = 200 * time.Millisecond
+	// BusyHold is the time for which a pooled read waits for others in a busy group. It rises to message.MaxHold between
+	// these utilizations, where the alternative is a longer wait for the processors.
+	BusyHold                         = 200 * time.Millisecond
+	highUtilization, fullUtilization = 0.75, 0.95
+	// viewMargin is the utilization by which the view of a leader may exceed that of an entry.
+	viewMargin = 0.1
 	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization. The hold
-	// is longest from busyUtilization, well before queues grow.
+	// reaches BusyHold at busyUtilization, well before queues grow.
 	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.4
 	// The hold also rises between these utilizations of the leader's uplink. The leader accepts fewer reads above targetUpload.
 	idleUpload, busyUpload, targetUpload = 0.2, 0.45, 0.6
@@ -76,7 +80,16 @@ func (s *Server) shouldPool(read *servedRead) bool {
 func (s *Server) computeHold() time.Duration {
 	ofGroup := computeRamp(s.getGroupUtilization(), idleUtilization, busyUtilization)
 	ofUplink := computeRamp(s.transport.GetUploadUtilization(), idleUpload, busyUpload)
-	return time.Duration(max(ofGroup, ofUplink) * float64(MaxHold))
+	return time.Duration(max(ofGroup, ofUplink)*float64(BusyHold)) + computeExtraHold(s.getGroupUtilization())
+}
+
+func computeExtraHold(utilization float64) time.Duration {
+	return time.Duration(computeRamp(utilization, highUtilization, fullUtilization) * float64(message.MaxHold-BusyHold))
+}
+
+// computeHoldLimit returns the hold that the local entry allows a leader.
+func (s *Server) computeHoldLimit() time.Duration {
+	return BusyHold + computeExtraHold(s.getGroupUtilization()+viewMargin)
 }
 
 // getShare returns the RelayedResults.Share of the local peer, which steers its upload to targetUpload.

@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ratelimit"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 )
@@ -20,27 +19,11 @@ const (
 	// A leader can inflate its round-trip time, so these limit what an entry believes for a near and for a pooled read.
 	maxNearRTT, maxPooledRTT = 200 * time.Millisecond, 400 * time.Millisecond
 	pingInterval             = 10 * time.Second
-	// A missing result adds 1 to the score of a leader, one that needed a repetition lossWeight, and a timely one multiplies it
-	// by scoreDecay. From suspectScore, the leader is suspected if a local round confirms the delay.
-	lossWeight, scoreDecay, suspectScore = 0.25, 31.0 / 32, 1
-	// A suspicion lasts minSuspicion, and four times as long at each repetition. A repetition is forgiven after maxSuspicion.
-	minSuspicion, maxSuspicion = time.Minute, 30 * time.Minute
 	// shareLifetime is how long an entry believes the share that a leader has advertised.
 	shareLifetime = 4 * time.Second
 	// failureMemory is how long a local round without a quorum excuses the same result of a leader.
 	failureMemory = 10 * time.Second
 )
-
-// leaderState is what an entry has observed of one leader.
-type leaderState struct {
-	score float64
-	// lateAt is the time of the latest failure. The reads that were relayed before it fail together, and count once.
-	lateAt                 time.Duration
-	suspectedUntil         time.Duration
-	suspicionCount         int
-	share                  uint8
-	advertisedAt, pingedAt time.Duration
-}
 
 // relay is the request of an entry to a leader for one read.
 type relay struct {
@@ -48,8 +31,8 @@ type relay struct {
 	read     *servedRead
 	slot     int
 	isPooled bool
-	// roundDueAt is when the result would arrive if the round took no time. answeredAt is when a complete one did, or zero.
-	sentAt, roundDueAt, answeredAt       time.Duration
+	// rtt is the round trip that the entry allows. answeredAt is when a complete result arrived, or zero.
+	sentAt, rtt, answeredAt              time.Duration
 	isRepeated, isLate, hasPartialResult bool
 	cancelTimeout                        env.Cancel
 }
@@ -59,33 +42,43 @@ type relayKey struct {
 	id     message.ShortID
 }
 
-func (s *Server) isSuitableLeader(read *servedRead, id identity.ID) bool {
-	state, now := &s.openPeer(id).asLeader, s.env.Now()
-	return now >= state.suspectedUntil && (!env.IsRecent(state.advertisedAt, now, shareLifetime) || isInShare(read, id, state.share))
+// mayAccept reports whether read is in the share that the leader id has recently advertised.
+func (s *Server) mayAccept(read *servedRead, id identity.ID) bool {
+	state := &s.openPeer(id).asLeader
+	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read, id, state.share)
 }
 
-func (s *Server) relayRead(read *servedRead, slot int, isPooled bool) {
-	leader, now := read.config.Contact(slot), s.env.Now()
-	r := &relay{relayKey: relayKey{leader.ID, message.ShortID(read.id[:])}, read: read, slot: slot, isPooled: isPooled, sentAt: now}
+func (s *Server) relayRead(read *servedRead, slot int) {
+	leader := read.config.Contact(slot)
+	r := &relay{relayKey: relayKey{leader.ID, message.ShortID(read.id[:])}, read: read, slot: slot, isPooled: read.isPooled, sentAt: s.env.Now()}
 	s.sendRelay(r)
-	rtt := s.estimateLeaderRTT(leader, isPooled)
-	r.roundDueAt = now + rtt + s.transport.GetQueueDelay()
-	if isPooled {
-		r.roundDueAt += MaxHold
-	}
-	timeout := r.roundDueAt - now + computeAllowance(s.load.roundTime) + 2*fanout.ComputeLoadExtension(s.transport)
-	r.cancelTimeout = s.env.After(timeout, func() { s.repeatRelay(r, rtt) })
+	r.rtt = s.estimateLeaderRTT(leader, r.isPooled) + s.transport.GetQueueDelay()
+	timeout := s.computeDueTime(r, s.load.roundTime) - r.sentAt + 2*fanout.ComputeLoadExtension(s.transport)
+	r.cancelTimeout = s.env.After(timeout, func() { s.repeatRelay(r) })
 	read.relay, s.relayed[r.relayKey] = r, r
+}
+
+// computeDueTime returns when the result of r is late, if a local round takes roundTime.
+func (s *Server) computeDueTime(r *relay, roundTime time.Duration) time.Duration {
+	dueAt := r.sentAt + r.rtt + max(minRoundAllowance, rpc.AddTimeoutMargin(roundTime)+rpc.TimeoutMargin)
+	if r.isPooled {
+		// The leader's processor is busy too.
+		dueAt += s.computeHoldLimit() * 3 / 2
+	}
+	return dueAt
 }
 
 // repeatRelay makes a leader whose result was lost send it again. The leader is late only if a third member answers a ping
 // in the meantime, or else the cause is a queue that a further round would prolong.
-func (s *Server) repeatRelay(r *relay, rtt time.Duration) {
+func (s *Server) repeatRelay(r *relay) {
+	if r.isPooled && !env.TryStartInterval(s.env, &s.openPeer(r.leader).asLeader.repeatedAt, s.computeHoldLimit()) {
+		return
+	}
 	config, sentAt := r.read.config, s.env.Now()
 	s.sendRelay(r)
 	r.isRepeated = true
 	awaitResult := func(pingTime time.Duration) {
-		dueAt := sentAt + max(rpc.AddTimeoutMargin(rtt), 2*pingTime) + fanout.ComputeLoadExtension(s.transport)
+		dueAt := sentAt + max(rpc.AddTimeoutMargin(r.rtt), 2*pingTime) + fanout.ComputeLoadExtension(s.transport)
 		r.cancelTimeout = s.env.After(max(dueAt-s.env.Now(), 0), func() { s.handleFailure(r, 1) })
 	}
 	others := slices.DeleteFunc(slices.Collect(config.Monitors().Without(r.slot).All()), func(slot int) bool { return config.Members[slot].ID == s.transport.Self() })
@@ -119,10 +112,6 @@ func (s *Server) estimateLeaderRTT(leader ring.Contact, isPooled bool) time.Dura
 	return min(cmp.Or(rtt, limit), limit)
 }
 
-func computeAllowance(roundTime time.Duration) time.Duration {
-	return max(minRoundAllowance, rpc.AddTimeoutMargin(roundTime)+rpc.TimeoutMargin)
-}
-
 func (s *Server) endRelay(r *relay) {
 	if r != nil && s.relayed[r.relayKey] == r {
 		r.cancelTimeout.Stop()
@@ -151,14 +140,11 @@ func (s *Server) handleDecline(r *relay) {
 	read := r.read
 	s.endRelay(r)
 	read.declined = read.declined.With(r.slot)
-	limit := r.roundDueAt + rpc.AssumedRTT + fanout.ComputeLoadExtension(s.transport)
-	if r.isPooled {
-		limit -= MaxHold
+	limit := r.sentAt + r.rtt + rpc.AssumedRTT + fanout.ComputeLoadExtension(s.transport)
+	if s.env.Now() > limit {
+		s.handleFailure(r, 2*lossWeight)
 	}
-	switch {
-	case s.env.Now() > limit:
-		s.handleFailure(r, 1)
-	case !read.isLed:
+	if !read.isLed && read.result == nil {
 		s.routeRead(read)
 	}
 }
@@ -218,35 +204,4 @@ func (s *Server) handleFailure(r *relay, weight float64) {
 	if state := s.countFailure(r, weight); r.read.result == nil && state.score >= suspectScore {
 		s.leadRead(r.read, 0)
 	}
-}
-
-func (s *Server) countFailure(r *relay, weight float64) *leaderState {
-	state := &s.openPeer(r.leader).asLeader
-	if r.sentAt >= state.lateAt {
-		state.score, state.lateAt = state.score+weight, s.env.Now()
-	}
-	return state
-}
-
-// judgeLeader compares a late relay with a local round that took roundTime.
-func (s *Server) judgeLeader(r *relay, roundTime time.Duration, isComplete bool) {
-	state := &s.openPeer(r.leader).asLeader
-	switch {
-	case !r.isLate:
-	case !isComplete || r.answeredAt != 0 && r.answeredAt <= r.roundDueAt+computeAllowance(roundTime):
-		state.score = max(state.score-1, 0)
-	case state.score >= suspectScore:
-		s.suspectLeader(state)
-	}
-}
-
-func (s *Server) suspectLeader(state *leaderState) {
-	now := s.env.Now()
-	if now < state.suspectedUntil {
-		return
-	}
-	state.suspicionCount = max(state.suspicionCount-int((now-state.suspectedUntil)/maxSuspicion), 0)
-	duration := ratelimit.ComputeBackoff(minSuspicion, maxSuspicion, 2*state.suspicionCount)
-	state.suspectedUntil, state.suspicionCount = now+env.AddJitter(s.env, duration), min(state.suspicionCount+1, 5)
-	state.score = suspectScore / 2.0
 }

@@ -110,7 +110,7 @@ func TestCostOfAReadFallsAsTheUtilizationRises(t *testing.T) {
 		latencies, datagramCount := g.runReads(40, 60*time.Millisecond)
 		t.Log("utilization, datagrams and highest latency:", utilization, datagramCount, slices.Max(latencies))
 		require.Less(t, datagramCount, previousCount*3/4)
-		require.Less(t, slices.Max(latencies), maxIdleLatency+rounds.MaxHold)
+		require.Less(t, slices.Max(latencies), maxIdleLatency+rounds.BusyHold)
 		previousCount = datagramCount
 	}
 	require.Less(t, previousCount, 50)
@@ -191,6 +191,32 @@ func TestEntriesPassOverAFaultyLeader(t *testing.T) {
 			require.Less(t, slices.Max(later), maxIdleLatency)
 		})
 	}
+}
+
+func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
+	g := startGroup(t)
+	setUtilization(g.members, 0.5)
+	accusation := &message.Accusation{Ref: g.proof.Config().Ref, Leader: g.members[0].Endpoint.Self(), Seconds: 60}
+	sendAccusation := func(accuser *static.Peer) {
+		for slot := range g.proof.Config().Monitors().All() {
+			accuser.Endpoint.Send(g.proof.Config().Contact(slot), accusation)
+		}
+		g.RunFor(time.Second)
+	}
+	countRounds := func(slot int) uint64 {
+		before := static.CountSent(g.members[slot:slot+1], "round")
+		g.runReads(warmUpReadCount, 100*time.Millisecond)
+		return static.CountSent(g.members[slot:slot+1], "round") - before
+	}
+	sendAccusation(g.addReader())
+	require.NotZero(t, countRounds(0), "a client has no say")
+	sendAccusation(g.members[10])
+	require.Zero(t, countRounds(0))
+	// A monitor can displace only one leader.
+	accusation.Leader = g.members[1].Endpoint.Self()
+	sendAccusation(g.members[10])
+	require.NotZero(t, countRounds(0))
+	require.Equal(t, 2, g.countLeaders())
 }
 
 func TestLeaderThatServesOnlyItsEntriesDelaysNoRead(t *testing.T) {

@@ -66,13 +66,15 @@ func Serve(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, key *id
 	rpc.Handle(mux, s.handleRelayedResults)
 	rpc.Handle(mux, s.handleRound)
 	rpc.Handle(mux, s.handleDisclosure)
+	rpc.Handle(mux, s.handleAccusation)
 	return s
 }
 
 // peerState is what the local peer has observed of another member.
 type peerState struct {
-	asVoter  voterState
-	asLeader leaderState
+	asVoter    voterState
+	asLeader   leaderState
+	accusation accusation
 }
 
 func (s *Server) openPeer(id identity.ID) *peerState {

@@ -38,6 +38,8 @@ type Collector struct {
 	windows   *readwindow.Set
 	ranges    *lru.Cache[keyspace.Prefix, *rangeLimits]
 	batchers  map[batchKey]*batcher
+	// ackDelay is a moving average of the time that acknowledgements wait in queues, as of ackMeasuredAt.
+	ackDelay, ackMeasuredAt time.Duration
 	// readCount is the number of reads that run or wait.
 	readCount int
 	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.

@@ -27,8 +27,11 @@ const (
 	batchDelay        = 30 * time.Millisecond
 	// A read asks the members itself only up to these numbers of reads in its range, and this utilization of the uplink.
 	maxDirectReads, maxDirectUpload = 6, 0.6
-	// Above busyUtilization of its processor, a client has fewer entries.
-	busyUtilization = 0.3
+	// A client has fewer entries above each of these utilizations of its processor, and allows them busySlack for theirs.
+	busyUtilization, highUtilization = 0.3, 0.8
+	busySlack                        = 150 * time.Millisecond
+	// From an ackDelay of congestedAckDelay, a read replaces no entry and has one attempt in each round. The measure lasts for ackDelayLifetime.
+	congestedAckDelay, maxAckDelay, ackDelayLifetime = 300 * time.Millisecond, 2 * time.Second, time.Minute
 	// entrySearchDelay is the time without entries after which a read searches for the route itself.
 	entrySearchDelay = time.Second
 )
@@ -129,7 +132,7 @@ func (c *Call) advanceWithoutRoute() {
 		c.suspectRoute()
 	}
 	hasUnused := slices.ContainsFunc(d.referred, func(entry routing.Entry) bool { return !slices.Contains(d.used, entry.ID) })
-	if hasUnused && d.totalCount < MaxAttempts {
+	if hasUnused && d.totalCount < MaxAttempts && (d.totalCount == 0 || !c.collector.isCongested() || d.latest.findFastestReply() != 0) {
 		d.attemptCount = 0
 		c.collector.enqueueRead(c)
 	}
@@ -162,7 +165,7 @@ func (c *Call) delegateIfShort(useful ring.Slots) {
 		c.suspectRoute()
 	}
 	limit := 1
-	if c.round == 0 && !c.collector.hasFailedRecently(t.Route) && !c.hasExhaustedMembers(useful) {
+	if c.round == 0 && !c.collector.hasFailedRecently(t.Route) && !c.hasExhaustedMembers(useful) && !c.collector.isCongested() {
 		limit = MaxAttempts
 	}
 	// If useful votes have not ended the first round, their record is missing, and may not exist.
@@ -267,6 +270,23 @@ func (c *Call) buildRead() *message.Read {
 	return c.operation.BuildQuery(message.QueryHeader{}, true).(*message.Read)
 }
 
+func (c *Collector) getAckDelay() time.Duration {
+	if env.IsRecent(c.ackMeasuredAt, c.env.Now(), ackDelayLifetime) {
+		return c.ackDelay
+	}
+	return 0
+}
+
+// isCongested reports whether even the most punctual entries of the latest reads were late. Further requests would prolong that.
+func (c *Collector) isCongested() bool { return c.getAckDelay() > congestedAckDelay }
+
+func (c *Collector) estimateSlack() time.Duration {
+	if c.env.GetProcessorUtilization() > busyUtilization {
+		return max(2*c.getAckDelay(), busySlack)
+	}
+	return 2 * c.getAckDelay()
+}
+
 // countEntries returns the number of entries for the next delegation of c. A fifth of them may collude, so only
 // four keep that out of the p99.
 func (c *Call) countEntries(isBusy, leadsItself bool) int {
@@ -278,7 +298,7 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
 		// The entries are not the cause.
 		return 1
-	case leadsItself || collector.readCount > smallBurst:
+	case leadsItself || collector.readCount > smallBurst || collector.isCongested() || collector.env.GetProcessorUtilization() > highUtilization:
 		return 2
 	case collector.env.GetProcessorUtilization() > busyUtilization:
 		return 3

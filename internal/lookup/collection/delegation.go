@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	// The time that a delegation waits for a result, besides the round trip to its entry: for a round that starts at once,
-	// and for one that may be held. No claim of an entry extends the latter.
-	roundTimeout, heldRoundTimeout = 400 * time.Millisecond, 700 * time.Millisecond
-	// silenceTimeout replaces them while no entry has answered, because the cause may be a queue.
+	// roundTimeout is how long a delegation waits for a result, besides the round trip to its entry and the hold.
+	roundTimeout = 450 * time.Millisecond
+	// assumedHold applies until two entries have named theirs.
+	assumedHold = 200 * time.Millisecond
+	// silenceTimeout replaces both while no entry has answered, because the cause may be a queue.
 	silenceTimeout = 1200 * time.Millisecond
 	// maxReplacements limits the entries that a delegation adds for silent ones and former members.
 	maxReplacements = 4
@@ -42,6 +43,8 @@ type delegation struct {
 	leadsItself, isBusy bool
 	// askedAt is when the latest entry was asked.
 	askedAt time.Duration
+	// slack is added to each timeout, for queues that the load signal cannot show before a first contact.
+	slack   time.Duration
 	cancels []env.Cancel
 
 	hedger *fanout.Hedger
@@ -68,8 +71,9 @@ type entryExchange struct {
 	// unverified is a result whose configuration is not known yet, or nil.
 	unverified                         *message.ReadResult
 	ackCount, resultCount, supplyCount int
-	// isPooled and hasNewer are as in message.ReadAck.
-	isMember, isPooled, hasNewer  bool
+	// hold and hasNewer are as in message.ReadAck.
+	hold                          time.Duration
+	isMember, hasNewer            bool
 	hasDelivered, hasInvalidVotes bool
 	// isClosed says that the entry will send no further result, and isRefused that overload is the reason.
 	isClosed, isRefused bool
@@ -83,10 +87,11 @@ func (e *entryExchange) isWorking() bool { return e.isMember || e.ackWait.IsPend
 func (c *Collector) startDelegation(calls []*Call, isBusy bool, onEnded func()) {
 	d := &delegation{collector: c, calls: calls, reader: voteauth.NewReader(c.networkID, c.env.Random()), isBusy: isBusy, openCallCount: len(calls), onEnded: onEnded}
 	d.hedger = fanout.NewHedger(c.env, c.transport, d.advance)
+	d.slack = c.estimateSlack()
 	d.buildRequest()
-	// An entry that has answered, but not delivered, may have chosen a faulty leader.
+	// An entry that has answered, but not delivered, may have chosen a faulty leader. A busy group cannot afford further rounds.
 	first, previous := calls[0], calls[0].delegate.latest
-	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.isAnswered() && previous.countRefusals() == 0
+	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.isAnswered() && previous.countRefusals() == 0 && previous.estimateHold() == 0
 	d.width = first.countEntries(isBusy, d.leadsItself)
 	entries := first.chooseEntries(d.width, isBusy)
 	for _, call := range calls {
@@ -187,7 +192,7 @@ func (d *delegation) estimateReplyTime(e *entryExchange) time.Duration {
 		rtt = e.answeredAt - e.sentAt
 		rtt = min(rtt, 2*max(d.findFastestReply(), e.RTT))
 	}
-	return rpc.AddTimeoutMargin(min(rtt, overload.MaxQueueDelay)) + 2*d.collector.transport.GetQueueDelay()
+	return rpc.AddTimeoutMargin(min(rtt, overload.MaxQueueDelay)) + 2*d.collector.transport.GetQueueDelay() + d.slack
 }
 
 // findFastestReply returns the shortest time to the first reply of an entry, or zero.
@@ -202,26 +207,30 @@ func (d *delegation) findFastestReply() (fastest time.Duration) {
 
 // restartResultWait bases the timeout on the replies so far. If even the nearest entry is slow, so are the members.
 func (d *delegation) restartResultWait() {
-	c, pooledBalance := d.collector, 0
-	for _, e := range d.entries {
-		if e.isPooled {
-			pooledBalance++
-		} else if e.isMember {
-			pooledBalance--
-		}
-	}
-	timeout, rtt := heldRoundTimeout, min(d.findFastestReply(), overload.MaxQueueDelay)
-	switch {
-	case rtt == 0:
-		timeout = silenceTimeout
-	case pooledBalance <= -min(d.width, 2):
-		timeout = roundTimeout
+	c, timeout, rtt := d.collector, silenceTimeout+d.slack, min(d.findFastestReply(), overload.MaxQueueDelay)
+	if rtt != 0 {
+		timeout = roundTimeout + d.estimateHold()*3/2 + d.slack
 	}
 	timeout = rpc.AddTimeoutMargin(rtt) + max(timeout, 3*rtt) + 2*c.transport.GetQueueDelay() + fanout.ComputeLoadExtension(c.transport)
 	if d.resultWait != nil {
 		d.resultWait.End()
 	}
 	d.resultWait = d.hedger.Add(d.askedAt + timeout - c.env.Now())
+}
+
+// estimateHold returns the upper median of the holds that the entries have named.
+func (d *delegation) estimateHold() time.Duration {
+	var holds []time.Duration
+	for _, e := range d.entries {
+		if e.isMember {
+			holds = append(holds, e.hold)
+		}
+	}
+	if len(holds) < min(d.width, 2) {
+		holds = append(holds, assumedHold)
+	}
+	slices.Sort(holds)
+	return holds[len(holds)/2]
 }
 
 func (d *delegation) handleReply(e *entryExchange, reply message.Message) {
@@ -272,7 +281,7 @@ func (d *delegation) handleAck(e *entryExchange, ack *message.ReadAck) {
 		return
 	}
 	if !e.isMember {
-		e.ref, e.isMember, e.isPooled = ack.Ref, true, ack.IsPooled
+		e.ref, e.isMember, e.hold = ack.Ref, true, min(time.Duration(ack.HoldMillis)*time.Millisecond, message.MaxHold)
 	}
 	e.hasNewer = ack.HasNewer && len(ack.Records) == 0
 	d.addRecords(e, ack)
@@ -336,7 +345,10 @@ func (d *delegation) replaceEntries() {
 		}
 	}
 	limit := min(maxReplacements, 2*d.width)
-	if d.leadsItself || d.calls[0].round > 0 {
+	switch {
+	case d.collector.isCongested():
+		limit = 0
+	case d.leadsItself || d.calls[0].round > 0:
 		limit = 1
 	}
 	missingCount = min(missingCount, d.width+limit-len(d.entries))
@@ -377,6 +389,7 @@ func (d *delegation) hasNewRoute() bool {
 func (d *delegation) end() {
 	c, isTimedOut := d.collector, !d.resultWait.IsPending()
 	d.hasEnded = true
+	d.measureAckDelay()
 	for _, e := range d.entries {
 		c.ranker.AddBacklog(e.ID, -ring.MaxGroupSize)
 		if e.answeredAt == 0 && !e.ackWait.IsPending() {
@@ -387,6 +400,23 @@ func (d *delegation) end() {
 		}
 	}
 	d.onEnded()
+}
+
+// measureAckDelay updates Collector.ackDelay from the most punctual entry, which faulty ones cannot delay.
+func (d *delegation) measureAckDelay() {
+	c, delay := d.collector, maxAckDelay
+	for _, e := range d.entries {
+		if e.answeredAt != 0 {
+			delay = min(delay, max(e.answeredAt-e.sentAt-rpc.AddTimeoutMargin(e.RTT), 0))
+		}
+	}
+	switch {
+	case d.findFastestReply() != 0:
+		c.ackDelay = (c.ackDelay + 3*delay) / 4
+	case d.width > 1 && !d.resultWait.IsPending():
+		c.ackDelay = min(2*c.ackDelay+congestedAckDelay, maxAckDelay)
+	}
+	c.ackMeasuredAt = c.env.Now()
 }
 
 // releaseCall runs when one of the calls has ended. After the last one, the secret of the challenge protects nothing.

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -189,7 +190,7 @@ func falsifyAck(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 	if isAck {
 		falsified := *ack
 		falsified.Ref.Epoch++
-		falsified.IsPooled = true
+		falsified.HoldMillis = math.MaxUint16
 		request.Reply(&falsified)
 	}
 	return isAck

@@ -16,7 +16,7 @@ const otherCause = "membership_and_other"
 var typesByCause = map[string][]string{
 	"reads_and_votes": {
 		"read", "read_batch", "listing_request", "listing_page", "vote_reply", "record_vote_reply", "vote_batch", "vote_list", "listing_request", "listing_page",
-		"shared_read", "read_ack", "read_result", "relayed_read", "relayed_results", "round", "round_reply", "disclosure",
+		"shared_read", "read_ack", "read_result", "relayed_read", "relayed_results", "round", "round_reply", "disclosure", "accusation",
 		"key_hot", "attest_request", "attest_ack", "attestation", "sign_request", "signed_vote_reply",
 	},
 	"copies_and_fetches":   {"bulk_record_batch", "record_batch", "record_batch_request"},
