@@ -28,6 +28,8 @@ type dialing struct {
 	// dialers is empty unless dial-backs are awaited.
 	dialers []*dialer
 	nonce   uint64
+	// requiredCount is the number of confirmers that suffices: one if the peer knows no second dialer.
+	requiredCount int
 }
 
 // dialer is a seed peer to which no NAT mapping can exist.
@@ -97,9 +99,7 @@ func (c *check) selectDialers() {
 			c.dialers, excluded = append(c.dialers, &dialer{Contact: candidate}), append(excluded, candidate.Address.Addr())
 		}
 	}
-	if len(c.dialers)+len(c.confirmers) < conclusiveCount {
-		c.dialers = nil
-	}
+	c.requiredCount = min(len(c.dialers)+len(c.confirmers), conclusiveCount)
 }
 
 func (m *Monitor) handleDialBack(request *rpc.Request, dialBack *message.DialBack) {
@@ -118,7 +118,7 @@ func (m *Monitor) handleDialBack(request *rpc.Request, dialBack *message.DialBac
 			m.confirmers = append(m.confirmers, d.Address.Addr())
 		}
 	}
-	if len(m.confirmers) >= conclusiveCount {
+	if len(m.confirmers) >= c.requiredCount {
 		c.evaluateDialBacks()
 	}
 }
@@ -145,7 +145,7 @@ func (c *check) evaluateDialBacks() {
 	case isRefuted && c.evidence.IsConfirmed && !c.isDisputed:
 		// Faulty dialers can spoil one check.
 		c.isDisputed, c.confirmers = true, nil
-	case isRefuted || len(c.confirmers) >= conclusiveCount:
+	case isRefuted || len(c.confirmers) >= c.requiredCount:
 		c.testedAt, c.isDisputed, c.confirmers = c.env.Now(), false, nil
 		c.setEvidence(Evidence{Address: c.evidence.Address, IsConfirmed: !isRefuted, IsRefuted: isRefuted})
 	}

@@ -1,8 +1,9 @@
 // Package nat maintains the contact of the local peer: the address that other peers observe, and its relays.
 //
 // Every peer keeps relays, so its address is only a hint. It is reachable, and relays for others, only at an address
-// that is declared or confirmed. Two dial-backs confirm an address if they come from hosts without recent contact, so
-// that no NAT mapping explains them. Two that do not arrive refute it, and the peer then publishes none. Without
+// that is declared or confirmed. Two dial-backs, or that of the only dialer, confirm an address if they come from hosts
+// without recent contact, so that no NAT mapping explains them.
+// Two that do not arrive refute it, and the peer then publishes none. Without
 // such evidence, the address is published as unconfirmed. Evidence belongs to one address, and outlasts a restart.
 //
 // An address that is on no local interface is flagged as translated. Its router holds a
