@@ -146,3 +146,32 @@ func TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress(t *testing.T) {
 	r.restartPeer(firewalled)
 	require.False(t, r.RunUntil(20*time.Minute, func() bool { return firewalled.Status().Contact.IsReachable() }))
 }
+
+// Two members share a router without hairpinning, and the quorum needs both.
+func TestMembersWithoutADirectPathReachEachOther(t *testing.T) {
+	for name, isSecondHidden := range map[string]bool{"two port forwards": false, "one port forward": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
+			first, second := n.Peers[0], n.Peers[1]
+			if isSecondHidden {
+				second.IsLocalAddress = func(netip.Addr) bool { return false }
+				cluster.CrashPeers(n.Peers[1:2])
+				n.StartPeer(second)
+				n.RunFor(time.Minute)
+				n.SendDecision(n.WaitUntilHealthy(time.Second)[0], func(next *ring.Config) {
+					next.Members = slices.Clone(next.Members)
+					next.Members[next.FindSlot(second.Key.ID())] = second.Status().Contact.ToMember()
+				})
+			}
+			household := cluster.CollectAddresses(n.Peers[:2])
+			n.DropPackets(func(from, to netip.AddrPort) bool { return household[from] && household[to] })
+			n.RunFor(2 * time.Minute)
+			cluster.CrashPeers(n.Peers[5:])
+			for _, peer := range []*testPeer{first, second} {
+				n.Client = peer.Node
+				require.Less(t, n.measureRead(peer.Node, 10*time.Second), promisedLatency)
+				require.NoError(t, n.Put(cluster.BuildName(0)))
+			}
+		})
+	}
+}

@@ -52,7 +52,21 @@ type Driver struct {
 // NewDriver returns the Driver of the reset in network.Resets that has loaderKey, which is also the key of transport.
 // It adds to network the later resets of which it hears.
 func NewDriver(e env.Env, transport rpc.Transport, network *ring.Network, loaderKey *identity.Key) *Driver {
-	return &Driver{env: e, transport: transport, network: network, key: loaderKey}
+	return &Driver{env: e, transport: supervisorRelay{transport, network}, network: network, key: loaderKey}
+}
+
+// supervisorRelay makes the supervisors the last relays of each member behind NAT. The survivors of a group
+// may have lost all its relays, and then keep a path open to a supervisor.
+type supervisorRelay struct {
+	rpc.Transport
+	network *ring.Network
+}
+
+func (t supervisorRelay) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if !to.IsReachable() && !t.network.IsSupervisor(to.ID) {
+		to.Relays = slices.Concat(to.Relays, t.network.ListSupervisors())
+	}
+	return t.Transport.Call(to, m, options, onReply)
 }
 
 // CheckCurrent returns an error that wraps ring.ErrReset if a later reset shares a key with prefix.

@@ -13,8 +13,6 @@ const (
 	minMonitors = 8
 	// MaxStandbyRelays limits the relays of a group that are not its monitors.
 	MaxStandbyRelays = 12
-	// reachableRelayCount is the number of relays of a member whose own address is its first path.
-	reachableRelayCount = 2
 	// entryRelayCount is the number of relays in the contact of an entry point that is not reachable.
 	entryRelayCount = 2
 
@@ -150,12 +148,9 @@ func (c *Config) Contact(slot int) Contact {
 	return contact
 }
 
-// AppendMemberRelays appends those of available that relay to member, which holds slot: MaxRelays, or fewer if it is reachable.
+// AppendMemberRelays appends up to MaxRelays of available for member, which holds slot.
 func AppendMemberRelays(relays []Contact, available []Member, member Member, slot int) []Contact {
 	count := min(len(available), MaxRelays)
-	if member.IsReachable() {
-		count = min(count, reachableRelayCount)
-	}
 	relays = slices.Grow(relays, count)
 	for index := 0; index < len(available) && count > 0; index++ {
 		if relay := available[(slot+index)%len(available)]; relay.ID != member.ID {

@@ -46,7 +46,7 @@ func listAddresses(contact ring.Contact) (addresses []netip.AddrPort) {
 // contact, so that one that answers becomes the path. An unconfirmed one also gets a copy, because the relay may be gone.
 func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *transfer) (isCopied bool) {
 	addresses := listAddresses(contact)
-	if len(addresses) == 0 || len(contact.Relays) == 0 || !contact.IsUnconfirmed && contact.Address.IsValid() && peer.failureCount > 0 {
+	if len(addresses) == 0 || len(contact.Relays) == 0 {
 		return false
 	}
 	now, state := t.env.Now(), &peer.hint

@@ -53,6 +53,8 @@ type link struct {
 	// overtakenAt is when a call that tried this relay first was answered on another path. An answer
 	// through this relay resets it.
 	overtakenAt time.Duration
+	// unansweredSince is the time of the first request since lastReceived, or of the latest relayed one after that.
+	unansweredSince time.Duration
 	// bypassedAt is when a reply of the peer last came through a relay.
 	bypassedAt time.Duration
 	hint       hintState
