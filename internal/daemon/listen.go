@@ -46,7 +46,6 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 		}
 		h.address = connection.LocalAddr().(*net.UDPAddr).AddrPort()
 		h.address = netip.AddrPortFrom(h.address.Addr().Unmap(), h.address.Port())
-		options.BindAddress = h.address.Addr()
 	}
 	h.addRelease(func() error {
 		_ = socket.Close() // The event loop has closed it already, unless it never ran.

@@ -26,9 +26,6 @@ type Env interface {
 	Random() *rand.Rand
 	// Send transmits one datagram. It does not block and does not retain the slice.
 	Send(to netip.AddrPort, datagram []byte)
-	// SendFromNewPort is Send from a port that is used for nothing else, so that no mapping of a NAT
-	// or firewall expects it. It reports whether the host could send it.
-	SendFromNewPort(to netip.AddrPort, datagram []byte) bool
 	// GetReceiveDelay returns how long the datagram that is being handled has waited for the
 	// processor, or zero if that is unknown.
 	GetReceiveDelay() time.Duration

@@ -90,9 +90,6 @@ type Options struct {
 	Logger *slog.Logger
 	// Clock defaults to the clocks of the operating system.
 	Clock Clock
-	// BindAddress is the address to which the socket is bound, and may be unspecified. If it is zero, as
-	// for an emulated socket, SendFromNewPort sends nothing.
-	BindAddress netip.Addr
 }
 
 // Loop runs callbacks one at a time. Post and Do are safe on any goroutine. The methods of
@@ -288,18 +285,4 @@ func (l *Loop) Send(to netip.AddrPort, datagram []byte) {
 	if _, err := l.socket.WriteToUDPAddrPort(datagram, to); err != nil {
 		l.options.Logger.Debug("send failed", "to", to, "error", err)
 	}
-}
-
-// SendFromNewPort implements env.Env.
-func (l *Loop) SendFromNewPort(to netip.AddrPort, datagram []byte) bool {
-	if !l.options.BindAddress.IsValid() {
-		return false
-	}
-	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(l.options.BindAddress, 0)))
-	if err != nil {
-		return false
-	}
-	defer connection.Close()
-	_, err = connection.WriteToUDPAddrPort(datagram, to)
-	return err == nil
 }

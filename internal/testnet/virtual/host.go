@@ -25,8 +25,6 @@ type Host struct {
 	random   *rand.Rand
 	logger   *slog.Logger
 	receiver func(from netip.AddrPort, datagram []byte)
-	// newPortCount counts the calls of SendFromNewPort.
-	newPortCount uint16
 
 	// monotonicOffset is the monotonic clock minus virtual time.
 	monotonicOffset time.Duration
@@ -138,17 +136,6 @@ func (h *Host) Send(to netip.AddrPort, datagram []byte) {
 	if h.IsRunning() {
 		h.network.link(h, Packet{From: h.address, To: to, Payload: bytes.Clone(datagram)})
 	}
-}
-
-// SendFromNewPort implements env.Env. It sends nothing unless Network.HasNewPorts is set.
-func (h *Host) SendFromNewPort(to netip.AddrPort, datagram []byte) bool {
-	if !h.network.HasNewPorts || !h.IsRunning() {
-		return false
-	}
-	h.newPortCount++
-	from := netip.AddrPortFrom(h.address.Addr(), h.address.Port()+h.newPortCount)
-	h.network.link(h, Packet{From: from, To: to, Payload: bytes.Clone(datagram)})
-	return true
 }
 
 // Receive passes datagram to the receiver now, or buffers it while the host is paused or waits for its core.

@@ -33,9 +33,6 @@ type Link func(sender *Host, packet Packet)
 
 // Network is a virtual clock, an event queue and the hosts that use them.
 type Network struct {
-	// HasNewPorts enables Host.SendFromNewPort. The Link must then take the source from Packet.From.
-	HasNewPorts bool
-
 	now        time.Duration
 	queue      eventQueue
 	random     *rand.Rand
