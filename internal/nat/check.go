@@ -93,8 +93,9 @@ func collectObservations[R message.Message](
 	if pendingCount == 0 {
 		onDone(nil)
 	}
+	options := rpc.CallOptions{Timeout: callTimeout, Once: m.failedProbeCount > 1}
 	for index, seedPeer := range seedPeers {
-		rpc.Call(m.transport, seedPeer, request, rpc.CallOptions{Timeout: callTimeout}, func(reply R, err error) {
+		rpc.Call(m.transport, seedPeer, request, options, func(reply R, err error) {
 			if err == nil {
 				observations[index] = observation{seedPeer, getAddress(reply)}
 			}
@@ -119,7 +120,7 @@ func listSeedPeers(observations []observation) (seedPeers []ring.Contact) {
 // the NAT probably maps each destination to another port.
 func (c *check) evaluateObservations(observations []observation) {
 	if len(observations) == 0 {
-		c.endCheck(maxOfflineInterval)
+		c.abandonCheck()
 		return
 	}
 	c.selectFamily(observations)
@@ -133,6 +134,15 @@ func (c *check) evaluateObservations(observations []observation) {
 		}
 	}
 	c.selectRelays()
+}
+
+// abandonCheck keeps the contact, because no seed peer has answered. The probes of its relays start the next check.
+func (c *check) abandonCheck() {
+	if len(c.contact.Relays) > 0 {
+		c.endCheck(0)
+	} else {
+		c.endCheck(maxOfflineInterval)
+	}
 }
 
 // selectFamily limits the check to IPv4, which more peers can reach, or to IPv6 if no IPv4 observer has answered.
@@ -178,6 +188,11 @@ func (c *check) acceptAddress(address netip.AddrPort, isConfirmed bool) {
 
 // finishCheck publishes the endpoint with relays.
 func (c *check) finishCheck(relays []observation) {
+	if len(relays)+len(c.observations) == 0 && len(c.contact.Relays) > 0 {
+		c.abandonCheck()
+		return
+	}
+	c.failedProbeCount = 0
 	contact := ring.NewMember(c.contact.ID, c.endpoint).ToContact()
 	contact.Relays, c.partners = listSeedPeers(relays), relays
 	if len(relays) == 0 {

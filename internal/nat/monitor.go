@@ -93,9 +93,12 @@ type Monitor struct {
 	checkInterval time.Duration
 	stopTimer     env.Cancel
 
-	keepaliveCount int
-	keepaliveTime  time.Time
-	clients        relayClients
+	// failedProbeCount counts the consecutive probes of partners without a timely answer.
+	failedProbeCount int
+	skipsProbe       bool
+	keepaliveCount   int
+	keepaliveTime    time.Time
+	clients          relayClients
 }
 
 // New starts a Monitor. It calls no callback of options before it returns.

@@ -28,7 +28,10 @@ type testNetwork struct {
 	*virtual.Network
 	topology  *link.Topology
 	lossShare float64
-	peers     []*testPeer
+	// extraDelay and extraLossShare apply to all paths.
+	extraDelay     time.Duration
+	extraLossShare float64
+	peers          []*testPeer
 	// seed peers is what FindSeedPeers samples from.
 	seedPeers []ring.Contact
 }
@@ -54,9 +57,9 @@ func newTestNetwork(t *testing.T, seed uint64, seedPeerCount int) *testNetwork {
 		senderSite, _ := link.FindSite(sender.Address())
 		site, found := link.FindSite(sent.To)
 		packet, isSent := n.peers[senderSite.Host].link.Send(n.Now(), sent.To, len(sent.Payload))
-		if found && isSent && site.Host < len(n.peers) {
+		if found && isSent && site.Host < len(n.peers) && (n.extraLossShare == 0 || n.Random().Float64() >= n.extraLossShare) {
 			payload := slices.Clone(sent.Payload)
-			n.After(packet.ArrivesAt-n.Now(), func() {
+			n.After(packet.ArrivesAt-n.Now()+n.extraDelay, func() {
 				if receiver := n.peers[site.Host]; sent.To == receiver.forwarded || receiver.link.Receive(packet) {
 					receiver.host.Receive(packet.From, payload)
 				}

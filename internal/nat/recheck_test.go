@@ -95,3 +95,30 @@ func TestDiscoveredBootstrapPeerIsNoDialer(t *testing.T) {
 		assert.False(t, n.RunUntil(time.Minute, func() bool { return p.contact.IsReachable() }), "seed %d", seed)
 	}
 }
+
+func TestSlowNetworkCausesNoMoreDatagramsAndNoNewContact(t *testing.T) {
+	for _, natType := range []link.NATType{link.Public, link.PortRestricted} {
+		n := newTestNetwork(t, 1, 30)
+		p := n.addPeer(natType)
+		countDatagrams := func() (datagramCount uint64) {
+			for _, peer := range n.peers {
+				datagramCount -= peer.endpoint.Stats().TotalSent().Datagrams
+			}
+			n.RunFor(20 * time.Minute)
+			for _, peer := range n.peers {
+				datagramCount += peer.endpoint.Stats().TotalSent().Datagrams
+			}
+			return datagramCount
+		}
+		n.RunFor(time.Minute)
+		calmCount := countDatagrams()
+		n.extraDelay, n.extraLossShare = 2*time.Second, 0.3
+		slowCount := countDatagrams()
+		t.Logf("%s: %d datagrams when calm, %d when slow", natType, calmCount, slowCount)
+		assert.Less(t, slowCount, calmCount*5/4, natType)
+		n.extraDelay, n.extraLossShare = 0, 0
+		n.RunFor(time.Minute)
+		assert.Equal(t, 1, p.changeCount, natType)
+		assert.True(t, n.pingFromNewClient(p), natType)
+	}
+}

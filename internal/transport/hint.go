@@ -57,11 +57,12 @@ func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *t
 	if isDue {
 		state.challengedAt, state.challengeCount = now, min(state.challengeCount+1, maxHintBackoff+1)
 	}
+	needsCopy := !contact.IsReachable() && state.challengeCount <= maxCopiedChallenges && !t.stall.isStalled()
 	for _, address := range addresses {
 		if isDue {
 			t.queueChallenge(peer, address, packet.FormLong)
 		}
-		if direct := (path{address: address}); !contact.IsReachable() && state.challengeCount <= maxCopiedChallenges && address != via.address {
+		if direct := (path{address: address}); needsCopy && address != via.address {
 			isCopied = t.sendTransfer(peer, direct, x, x.selectLastFragment(t.applyMTU(peer, direct))) || isCopied
 		}
 	}

@@ -140,8 +140,11 @@ func (t *Endpoint) challengeIfUseful(peer *link, address netip.AddrPort, hasOneW
 }
 
 func (t *Endpoint) sendChallenge(peer *link, address netip.AddrPort) {
-	now := t.env.Now()
-	if env.IsRecent(peer.challengedAt, now, challengeInterval) {
+	now, interval := t.env.Now(), challengeInterval
+	if t.stall.isStalled() {
+		interval = stalledRetryInterval
+	}
+	if env.IsRecent(peer.challengedAt, now, interval) {
 		return
 	}
 	if peer.isVerifiedAt(address, now) || peer.spendCredit(address, packet.GetIPSize(address, challengeSize), 0) {

@@ -19,6 +19,10 @@ const (
 	silenceTimeout = 2 * time.Second
 	checkTimeout   = time.Second
 	maxCheckProbes = 3
+	// A datagram that ends a check after its timeout shows a slow network. For slownessMemory, a silence must then
+	// last twice as long as that one, up to maxSilenceTimeout.
+	slownessMemory    = 10 * time.Minute
+	maxSilenceTimeout = time.Minute
 	// recoveryInterval separates the UDP probes of a blocked process.
 	recoveryInterval = 30 * time.Second
 
@@ -43,6 +47,10 @@ type client struct {
 	state udpState
 	// silentSince is the time of the first datagram sent after the latest one received, or zero.
 	silentSince time.Duration
+	// sentCount is the number of datagrams since then.
+	sentCount int
+	// refutedSilence is the longest silence that has wrongly counted as a block, and refutedAt the end of the latest long one.
+	refutedSilence, refutedAt time.Duration
 	// lastSource is the sender of the latest UDP datagram.
 	lastSource  netip.AddrPort
 	probeQuota  int
@@ -71,11 +79,14 @@ func (c *client) confirmUDP(source netip.AddrPort) {
 	if c.isActive() {
 		c.Logger().Info("UDP works, leaving TCP")
 	}
+	if silence := c.Now() - c.silentSince; c.silentSince != 0 && silence > silenceTimeout+checkTimeout && c.sentCount > maxCheckProbes && !c.isActive() {
+		c.refutedSilence, c.refutedAt = max(silence, c.getSilenceTimeout()/2), c.Now()
+	}
 	c.cancelCheck.Stop()
 	if c.state != udpWorking {
 		c.backlog = nil
 	}
-	c.state, c.silentSince, c.cancelCheck = udpWorking, 0, nil
+	c.state, c.silentSince, c.sentCount, c.cancelCheck = udpWorking, 0, 0, nil
 	c.lastSource = source
 }
 
@@ -83,6 +94,10 @@ func (c *client) send(to netip.AddrPort, datagram []byte) {
 	if c.state == udpBlocked || !c.reserveMapping(flow{remote: to}, gatewayThreshold) {
 		c.pool.findGateway(to)
 		if c.pool.send(to, datagram) {
+			if c.pool.countGateways() == 0 {
+				// The stream may be dead, and the caller may not retransmit for seconds.
+				c.addToBacklog(to, datagram)
+			}
 			c.probeIfDue(to)
 			return
 		}
@@ -104,13 +119,14 @@ func (c *client) addToBacklog(to netip.AddrPort, datagram []byte) {
 
 // detectSilence advances the state after a UDP datagram to the address to.
 func (c *client) detectSilence(to netip.AddrPort) {
+	c.sentCount++
 	switch {
 	case c.state == udpUntested:
 		c.startCheck(firstAnswerTimeout, 0)
 	case c.state != udpWorking:
 	case c.silentSince == 0:
 		c.silentSince = c.Now()
-	case c.Now()-c.silentSince > silenceTimeout:
+	case c.Now()-c.silentSince > c.getSilenceTimeout():
 		// The silence proves nothing yet, because one-way messages and dead peers give no answer.
 		c.sendProbe(c.lastSource)
 		c.startCheck(checkTimeout, maxCheckProbes)
@@ -119,6 +135,13 @@ func (c *client) detectSilence(to netip.AddrPort) {
 		c.probeQuota--
 		c.sendProbe(to)
 	}
+}
+
+func (c *client) getSilenceTimeout() time.Duration {
+	if env.IsRecent(c.refutedAt, c.Now(), slownessMemory) {
+		return min(2*c.refutedSilence, maxSilenceTimeout)
+	}
+	return silenceTimeout
 }
 
 func (c *client) startCheck(timeout time.Duration, probeQuota int) {

@@ -28,6 +28,8 @@ type testNetwork struct {
 	processes   map[netip.AddrPort]*testProcess
 	supervisor  *testProcess
 	dialCount   int
+	// getStreamDelay returns the one-way delay of streams.
+	getStreamDelay func() time.Duration
 }
 
 // testProcess is a transport on a Tunnel. It implements env.Streams.
@@ -59,6 +61,7 @@ func newTestNetwork(t *testing.T, makeAddress func(int) netip.AddrPort) *testNet
 			n.Deliver(oneWayDelay, sent)
 		}
 	})
+	n.getStreamDelay = func() time.Duration { return oneWayDelay }
 	n.supervisor = n.addProcess(RoleSupervisor)
 	n.parameters.Supervisor = n.supervisor.getContact()
 	return n
@@ -122,10 +125,10 @@ func (p *testProcess) Listen(accept func(netip.AddrPort, env.Stream) env.StreamH
 func (p *testProcess) Dial(address netip.AddrPort, handler env.StreamHandler) env.Stream {
 	p.network.dialCount++
 	source := netip.AddrPortFrom(p.host.Address().Addr(), uint16(10000+p.network.dialCount))
-	dialer := &testStream{host: p.host, handler: handler}
+	dialer := &testStream{network: p.network, host: p.host, handler: handler}
 	if listener := p.network.processes[address]; listener != nil && listener.accept != nil && isIPv4(address) == isIPv4(source) {
-		listener.host.After(oneWayDelay, func() {
-			dialer.other = &testStream{host: listener.host, other: dialer}
+		listener.host.After(p.network.getStreamDelay(), func() {
+			dialer.other = &testStream{network: p.network, host: listener.host, other: dialer}
 			dialer.other.notifyOther(env.StreamHandler.HandleOpen)
 			if dialer.other.handler = listener.accept(source, dialer.other); dialer.other.handler == nil {
 				dialer.other.Close()
@@ -136,6 +139,7 @@ func (p *testProcess) Dial(address netip.AddrPort, handler env.StreamHandler) en
 }
 
 type testStream struct {
+	network  *testNetwork
 	host     *virtual.Host
 	handler  env.StreamHandler
 	other    *testStream
@@ -154,7 +158,7 @@ func (s *testStream) Close() {
 
 func (s *testStream) notifyOther(notify func(env.StreamHandler)) {
 	if other := s.other; other != nil && !s.isClosed {
-		other.host.After(oneWayDelay, func() {
+		other.host.After(s.network.getStreamDelay(), func() {
 			if !other.isClosed {
 				notify(other.handler)
 			}

@@ -16,7 +16,7 @@ const (
 	// maxQueueDelay longer than the handshake did, and as dead after echoTimeout more.
 	probeInterval = 2 * time.Second
 	maxQueueDelay = 250 * time.Millisecond
-	echoTimeout   = 2 * time.Second
+	echoTimeout   = 15 * time.Second
 )
 
 // outgoingStream is a stream that the local process dialled. It implements env.StreamHandler.

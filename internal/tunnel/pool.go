@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/lru"
+	"pollen.example/pollen/internal/ratelimit"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	redialDelay = 2 * time.Second
 )
 
+// dialRate keeps a slow network, in which every gateway seems congested or dead, from causing more connections.
+var dialRate = ratelimit.Rate{Interval: 4 * time.Second, Burst: maxInitialStreams}
+
 // pool holds the streams of a blocked process. Its candidates are the destinations of its
 // datagrams, all of which are reachable peers; the first to connect, the nearest, become gateways.
 type pool struct {
@@ -27,6 +31,7 @@ type pool struct {
 	salt    uint64
 	streams []*outgoingStream
 	pins    *lru.Cache[netip.AddrPort, pin]
+	dials   ratelimit.Bucket
 	onOpen  func(remote netip.AddrPort)
 	// queried is the destination that was asked for its IPv6 address at queriedAt.
 	queried   netip.AddrPort
@@ -86,6 +91,9 @@ func (p *pool) dialIfUseful(remote netip.AddrPort) {
 	hasCapacity := streamCount < maxOutgoingStreams || streamCount < maxInitialStreams && !p.hasOpenStream()
 	isUseful := p.isSupervisor(remote) || hasCapacity && p.countGateways() < gatewayCount
 	if !isUseful || p.findStream(remote) != nil || !p.reserveMapping(flow{remote, true}, maxStreamMappings) {
+		return
+	}
+	if !p.isSupervisor(remote) && !p.dials.Take(p.Now(), dialRate) {
 		return
 	}
 	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: p.options.Network.IsBootstrapAddress(remote) || p.isSupervisor(remote)}

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/packet"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
@@ -201,4 +202,43 @@ func TestPeersBehindCarrierGradeNATShareAnIdleGateway(t *testing.T) {
 	}
 	require.Equal(t, maxPeerStreams/2, countAccepted(100))
 	require.Equal(t, maxSourceStreams, countAccepted(101))
+}
+
+// Each silence could be a UDP block, but the late answers refute that.
+func TestSlowNetworkCausesFewDials(t *testing.T) {
+	n := newTestNetwork(t, virtual.MakeAddress)
+	peers, client := n.addPeers(100), n.addProcess(RoleClient)
+	require.Len(t, client.ping(peers...), len(peers))
+	// Every queue empties once in 8 s, and loses 30%.
+	n.SetLink(func(_ *virtual.Host, sent virtual.Packet) {
+		if n.Random().Float64() >= 0.3 {
+			n.Deliver(8*time.Second-n.Now()%(8*time.Second), sent)
+		}
+	})
+	n.getStreamDelay = func() time.Duration { return 8*time.Second - n.Now()%(8*time.Second) }
+	env.Repeat(client.host, 100*time.Millisecond, func() {
+		client.transport.Call(peers[n.Random().IntN(len(peers))].getContact(), &message.Ping{}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+	})
+	n.RunFor(time.Minute)
+	dialCount := n.dialCount
+	n.RunFor(5 * time.Minute)
+	t.Logf("%d dials in the first minute, %d in the next five", dialCount, n.dialCount-dialCount)
+	assert.LessOrEqual(t, dialCount, dialRate.Burst+int(time.Minute/dialRate.Interval))
+	assert.Equal(t, dialCount, n.dialCount)
+}
+
+func TestCongestedGatewaysAreReplacedAtALimitedRate(t *testing.T) {
+	n := newTestNetwork(t, virtual.MakeAddress)
+	peers, client := n.addPeers(100), n.addBlockedClient()
+	require.Len(t, client.ping(peers...), len(peers))
+	n.getStreamDelay = func() time.Duration { return 3 * time.Second }
+	env.Repeat(client.host, 100*time.Millisecond, func() {
+		client.transport.Call(peers[n.Random().IntN(len(peers))].getContact(), &message.Ping{}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+	})
+	n.RunFor(time.Minute)
+	n.dialCount = 0
+	n.RunFor(5 * time.Minute)
+	t.Logf("%d dials in five minutes", n.dialCount)
+	assert.LessOrEqual(t, n.dialCount, 100)
+	assert.True(t, client.IsActive(), "slow streams are better than none")
 }
