@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 const (
@@ -67,16 +69,19 @@ func (id ID) buildStatement(message []byte, point [32]byte, context byte) []byte
 
 // deriveProofKey returns R + h·A. As ZIP 215 requires, it accepts every encoding of a point, and hashes the given ones.
 func (id ID) deriveProofKey(message []byte, point [32]byte) (ID, error) {
-	signaturePoint, err := new(edwards25519.Point).SetBytes(point[:])
+	// This library's multiplication uses vector instructions, and is the main cost of a proof.
+	signaturePoint, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&point))
 	if err != nil {
 		return ID{}, fmt.Errorf("decode the point of the signature: %w", err)
 	}
-	key, err := new(edwards25519.Point).SetBytes(id[:])
+	key, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&id))
 	if err != nil {
 		return ID{}, fmt.Errorf("decode signer %s: %w", id, err)
 	}
-	key.VarTimeDoubleScalarBaseMult(hashToScalar(point[:], id[:], message), key, edwards25519.NewScalar())
-	return ID(key.Add(key, signaturePoint).Bytes()), nil
+	hash := sha512.Sum512(slices.Concat(point[:], id[:], message))
+	factor, _ := scalar.NewFromBytesModOrderWide(hash[:]) // It fails only for another length.
+	product := curve.NewEdwardsPoint().MultiscalarMulVartime([]*scalar.Scalar{factor}, []*curve.EdwardsPoint{key})
+	return ID(*curve.NewCompressedEdwardsY().SetEdwardsPoint(product.Add(product, signaturePoint))), nil
 }
 
 func hashToScalar(parts ...[]byte) *edwards25519.Scalar {

@@ -54,15 +54,18 @@ func (c *writeCollector) estimateQueueDelay(copyCount int) time.Duration {
 	return max(time.Duration(copyCount*c.size)*time.Second/time.Duration(c.forwarder.transport.GetUploadRate())-shareTime, 0)
 }
 
+func (c *writeCollector) hasRecords() bool { return c.write.Records[0].Role == record.RoleRecord }
+
 func (c *writeCollector) needsHelpers(memberCount int) bool {
 	return c.voteCount > 0 && memberCount > c.forwarder.countCopies(c.size, maxDirectTime)
 }
 
-// start makes the first deliveries. A leader that needs helpers asks all members, so that one helper can fail without a timeout.
+// start makes the first deliveries. If records need helpers, a leader asks all members at once: those get the records anyway,
+// and one helper can then fail without a timeout.
 func (c *writeCollector) start() {
 	c.candidates = slices.DeleteFunc(c.forwarder.rankMembers(c.config), func(slot int) bool { return !c.slots.Has(slot) })
 	count := c.voteCount + firstSpareCount
-	if c.voteCount == 0 || c.needsHelpers(count) {
+	if c.voteCount == 0 || c.hasRecords() && c.needsHelpers(count) {
 		count = len(c.candidates)
 	}
 	c.deliverToNext(count)
@@ -93,7 +96,7 @@ func (c *writeCollector) deliverToNext(count int) {
 // missed record would cost more in anti-entropy.
 func (c *writeCollector) deliverToRemaining() {
 	switch {
-	case c.write.Records[0].Role != record.RoleRecord:
+	case !c.hasRecords():
 	case c.size > transport.MaxDatagramSize:
 		// Only a call repairs lost fragments.
 		c.deliverToNext(len(c.candidates))
@@ -189,7 +192,7 @@ func (c *writeCollector) startRetry(d *delivery) bool {
 	isUseful := len(c.candidates) == 0 && d.share == 0 && now >= dueAt
 	if c.isComplete {
 		isAlive := c.forwarder.computeSilencePenalty(c.config.Members[d.slot].ID) == 0
-		isUseful = d.share == 0 && c.write.Records[0].Role == record.RoleRecord && isAlive && d.retryCount == 0 && now >= 2*dueAt-d.sentAt
+		isUseful = d.share == 0 && c.hasRecords() && isAlive && d.retryCount == 0 && now >= 2*dueAt-d.sentAt
 	}
 	if isUseful {
 		d.retryCount++
