@@ -26,7 +26,7 @@ const (
 	// over slowChunkTime, so that none times out behind the others.
 	minChunkWindow, maxChunkWindow = 2, 32
 	slowChunkTime                  = 2500 * time.Millisecond
-	chunkReadWindow                = 8
+	chunkReadWindow                = 32
 )
 
 // PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the address for

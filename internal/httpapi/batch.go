@@ -46,12 +46,25 @@ func (a *peerAPI) parseAddresses(r *http.Request) ([]pollen.Address, error) {
 	return addresses, nil
 }
 
+// newBatchRoute has no default timeout, because that of GetBatch counts from the latest answer.
+func (a *peerAPI) newBatchRoute() Route {
+	route := newReadRoute(http.MethodPost, "/v1/lookup", a.lookUpBatch)
+	route.DefaultTimeout = 0
+	return route
+}
+
 func (a *peerAPI) lookUpBatch(w http.ResponseWriter, r *http.Request) error {
 	addresses, err := a.parseAddresses(r)
 	if err != nil {
 		return err
 	}
-	if err := a.batchSlots.Acquire(r.Context(), int64(len(addresses))); err != nil {
+	acquireContext := r.Context()
+	if _, hasDeadline := acquireContext.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		acquireContext, cancel = context.WithTimeout(acquireContext, defaultTimeout)
+		defer cancel()
+	}
+	if err := a.batchSlots.Acquire(acquireContext, int64(len(addresses))); err != nil {
 		return fmt.Errorf("wait for other batches, of %d addresses at most: %w", maxRunningAddresses, err)
 	}
 	defer a.batchSlots.Release(int64(len(addresses)))

@@ -73,7 +73,7 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 		newTimedRoute(http.MethodGet, "/v1/inboxes/{owner}/{name}", a.listEntries),
 		newTimedRoute(http.MethodGet, "/v1/inbox-tickets/self/{name}", a.issueTicket, "label"),
 		{Method: http.MethodGet, Path: "/v1/inbox-events/{owner}/{name}", Handler: a.watchInbox},
-		newReadRoute(http.MethodPost, "/v1/lookup", a.lookUpBatch),
+		a.newBatchRoute(),
 		{Method: http.MethodGet, Path: "/v1/watch", Parameters: []string{"address"}, Handler: a.watchRecords},
 		{Method: http.MethodPost, Path: "/v1/watch", Handler: a.watchRecords},
 		{Method: http.MethodGet, Path: "/v1/status", Handler: a.getStatus},

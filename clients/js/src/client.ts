@@ -126,7 +126,10 @@ export class PollenClient {
     return extractValue((await this.getBatch([address], options))[0]);
   }
 
-  /** Returns one result for each address, in order. Each succeeds or fails by itself. */
+  /**
+   * Returns one result for each address, in order. Each succeeds or fails by itself. Without timeoutMs, a batch of over 1,000
+   * continues while it gets answers.
+   */
   async getBatch(addresses: string[], options?: ReadOptions): Promise<Result[]> {
     const parsed = addresses.map((address): string | Result => {
       try {
@@ -136,12 +139,31 @@ export class PollenClient {
         return { address, outcome: "invalid", detail: (error as Error).message };
       }
     });
-    const results = await this.#lookUpAll(
-      parsed.filter((entry) => typeof entry === "string"),
-      new Deadline(options),
-    );
+    const normalized = parsed.filter((entry) => typeof entry === "string");
+    const results =
+      options?.timeoutMs === undefined && normalized.length > MAX_BATCH_SIZE
+        ? await this.#lookUpWhileAnswered(normalized, options?.signal)
+        : await this.#lookUpAll(normalized, new Deadline(options));
     let position = 0;
     return parsed.map((entry) => (typeof entry === "string" ? results[position++] : entry));
+  }
+
+  /** Gives each request the default timeout. Its unavailable addresses get another turn, until a request has no answer at all. */
+  async #lookUpWhileAnswered(normalized: string[], signal?: AbortSignal): Promise<Result[]> {
+    const detail = "timeout without an answer to any address of the batch";
+    const results: Result[] = normalized.map((address) => ({ address, outcome: "unavailable", detail }));
+    const waitingIndexes = normalized.map((_, index) => index);
+    while (waitingIndexes.length > 0) {
+      const indexes = waitingIndexes.splice(0, MAX_BATCH_SIZE);
+      const addresses = indexes.map((index) => normalized[index]);
+      for (const [position, result] of (await this.#lookUp(addresses, new Deadline({ signal }))).entries()) {
+        results[indexes[position]] = result;
+      }
+      const failedIndexes = indexes.filter((index) => results[index].outcome === "unavailable");
+      if (failedIndexes.length === indexes.length) break;
+      waitingIndexes.push(...failedIndexes);
+    }
+    return results;
   }
 
   async #lookUpAll(normalized: string[], deadline: Deadline): Promise<Result[]> {

@@ -305,6 +305,21 @@ test("reads the rest of a batch while one of its requests waits", async (t) => {
   assert.deepEqual([results[0].outcome, results[1000].outcome], ["unavailable", "not_found"]);
 });
 
+test("continues a batch without a timeout while it gets answers", async (t) => {
+  const timeoutsMs = /** @type {number[]} */ ([]);
+  const client = await connectToFakePeer(t, async (request, response) => {
+    const { addresses } = JSON.parse(String(await buffer(request)));
+    timeoutsMs.push(parseInt(String(new URL(String(request.url), "http://peer").searchParams.get("timeout"))));
+    const answer = (/** @type {string} */ address, /** @type {number} */ index) => ({
+      outcome: index < 400 && !address.endsWith("/dead") ? "not_found" : "unavailable",
+    });
+    response.end(JSON.stringify({ results: addresses.map(answer) }));
+  });
+  const results = await client.getBatch(["self/dead", ...Array(3000).fill("self/a")]);
+  assert.deepEqual([results[0].outcome, results.filter(({ outcome }) => outcome === "not_found").length], ["unavailable", 3000]);
+  assert.ok(Math.min(...timeoutsMs) > 9000, `the timeouts are ${timeoutsMs}`);
+});
+
 test("leaves its peer capacity for other calls during a long batch", async (t) => {
   let runningCount = 0;
   let maxRunningCount = 0;
