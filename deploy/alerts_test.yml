@@ -60,3 +60,48 @@ tests:
     promql_expr_test:
       - {eval_time: 20m, expr: *firing, exp_samples: []}
       - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="PollenLookupsSlow"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_supervisors{state="down"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 22m, expr: *firing, exp_samples: [{labels: '{alertname="PollenSupervisorUnreachable"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_supervisor_running', values: 0x10 1x9 0x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 36m, expr: *firing, exp_samples: [{labels: '{alertname="PollenSupervisorNotSigning"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_probe_range_failing{prefix="01*",operation="lookup"}', values: _x21 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 22m, expr: *firing, exp_samples: [{labels: '{alertname="PollenProbeRangeFailing"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_probe_duration_seconds_bucket{operation="lookup",outcome="ok",le="2"}', values: 0+100x20 2090+90x19}
+      - {series: 'pollen_probe_duration_seconds_count{operation="lookup",outcome="ok"}', values: 0+100x40}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="PollenProbeLookupsSlow"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_probe_duration_seconds_count{operation="write",outcome="ok"}', values: 0+100x40}
+      - {series: 'pollen_probe_duration_seconds_count{operation="write",outcome="failed"}', values: 0x20 10+10x19}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 30m, expr: *firing, exp_samples: [{labels: '{alertname="PollenProbeWritesFailing"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_probe_duration_seconds_count{outcome="ok"}', values: 0+100x40}
+      - {series: 'pollen_probe_duration_seconds_count{outcome="wrong"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 21m, expr: *firing, exp_samples: [{labels: '{alertname="PollenProbeWrongAnswer"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'pollen_probe_duration_seconds_count{outcome="ok"}', values: 0+100x20 2000x20}
+    promql_expr_test:
+      - {eval_time: 20m, expr: *firing, exp_samples: []}
+      - {eval_time: 32m, expr: *firing, exp_samples: [{labels: '{alertname="PollenProbeStalled"}', value: 1}]}

@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,8 @@ type Options struct {
 	// APIAddress, if set, serves the HTTP API on that loopback address. With port 0, a free port
 	// is chosen and kept across restarts.
 	APIAddress string
+	// MetricsAddress, if set, serves only /metrics and /health/ on that address, to anyone and without a token.
+	MetricsAddress string
 	// APIKey signs the HTTP API's records of the owner "self". The default is the file owner.key
 	// in DataDirectory, which is created if necessary.
 	APIKey *pollen.Key
@@ -55,8 +58,8 @@ type Options struct {
 type Peer struct {
 	*pollen.Client
 
-	// api is nil without Options.APIAddress.
-	api *httpapi.Server
+	// api is nil without Options.APIAddress, and monitoring without Options.MetricsAddress.
+	api, monitoring *httpapi.Server
 }
 
 // Start starts a peer. It does not wait for the network: the peer registers in the background,
@@ -74,17 +77,18 @@ func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
 		return nil, fmt.Errorf("start peer: %w", err)
 	}
 	p := &Peer{Client: (*pollen.Client)(d)}
-	if options.APIAddress != "" {
-		if err := p.startAPI(network, options); err != nil {
-			return nil, errors.Join(fmt.Errorf("start peer: %w", err), p.Close())
-		}
+	if err := p.startServers(network, options); err != nil {
+		return nil, errors.Join(fmt.Errorf("start peer: %w", err), p.Close())
 	}
 	return p, nil
 }
 
-func (p *Peer) startAPI(network *pollen.Network, options Options) (err error) {
+func (p *Peer) startServers(network *pollen.Network, options Options) (err error) {
+	if options.APIAddress == "" && options.MetricsAddress == "" {
+		return nil
+	}
 	key := options.APIKey
-	if key == nil {
+	if key == nil && options.APIAddress != "" {
 		path := filepath.Join(options.DataDirectory, ownerKeyFileName)
 		if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) && options.Logger != nil {
 			options.Logger.Info(`creating a new owner key; "self" has no records yet`, "path", path)
@@ -95,8 +99,14 @@ func (p *Peer) startAPI(network *pollen.Network, options Options) (err error) {
 		}
 		key = (*pollen.Key)(saved)
 	}
-	routes := httpapi.NewPeerRoutes(p, p.Client, network.ID(), key)
-	p.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, routes, options.Logger)
+	// Without the API, no route that signs is served.
+	routes := httpapi.NewPeerRoutes(p, p.Client, network.ID(), cmp.Or(key, pollen.GenerateKey()))
+	if options.APIAddress != "" {
+		p.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, routes, options.Logger)
+	}
+	if options.MetricsAddress != "" && err == nil {
+		p.monitoring, err = httpapi.StartMonitoring(options.MetricsAddress, routes, options.Logger)
+	}
 	return err
 }
 
@@ -119,9 +129,6 @@ func (p *Peer) API() (url, token string) {
 func (p *Peer) Done() <-chan struct{} { return (*daemon.Daemon)(p.Client).Done() }
 
 // Close tells the peer's groups that it leaves, and stops it. It is idempotent.
-func (p *Peer) Close() (err error) {
-	if p.api != nil {
-		err = p.api.Close()
-	}
-	return errors.Join(err, p.Client.Close())
+func (p *Peer) Close() error {
+	return errors.Join(p.api.Close(), p.monitoring.Close(), p.Client.Close())
 }

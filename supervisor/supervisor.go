@@ -53,6 +53,8 @@ type Options struct {
 	// APIAddress, if set, serves the status page, metrics and operator actions on that loopback
 	// address. With port 0, a free port is chosen and kept across restarts.
 	APIAddress string
+	// MetricsAddress, if set, serves only /metrics and /health/ on that address, to anyone and without a token.
+	MetricsAddress string
 	// Logger receives diagnostics. The default discards them.
 	Logger *slog.Logger
 }
@@ -61,8 +63,8 @@ type Options struct {
 type Supervisor struct {
 	network *pollen.Network
 	daemon  *daemon.Supervisor
-	// api is nil without Options.APIAddress.
-	api                *httpapi.Server
+	// api is nil without Options.APIAddress, and monitoring without Options.MetricsAddress.
+	api, monitoring    *httpapi.Server
 	defaultRootKeyFile string
 }
 
@@ -80,10 +82,15 @@ func Start(network *pollen.Network, options Options) (_ *Supervisor, err error) 
 		return nil, fmt.Errorf("start supervisor: %w", err)
 	}
 	s := &Supervisor{network: network, daemon: d, defaultRootKeyFile: filepath.Join(options.DataDirectory, RootKeyFileName)}
+	routes := s.buildRoutes()
 	if options.APIAddress != "" {
-		if s.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, s.buildRoutes(), options.Logger); err != nil {
-			return nil, errors.Join(fmt.Errorf("start supervisor: %w", err), s.Close())
-		}
+		s.api, err = httpapi.Start(options.APIAddress, options.DataDirectory, routes, options.Logger)
+	}
+	if options.MetricsAddress != "" && err == nil {
+		s.monitoring, err = httpapi.StartMonitoring(options.MetricsAddress, routes, options.Logger)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start supervisor: %w", err), s.Close())
 	}
 	return s, nil
 }
@@ -102,11 +109,8 @@ func (s *Supervisor) API() (url, token string) {
 func (s *Supervisor) Done() <-chan struct{} { return s.daemon.Done() }
 
 // Close stops the supervisor. It is idempotent.
-func (s *Supervisor) Close() (err error) {
-	if s.api != nil {
-		err = s.api.Close()
-	}
-	return errors.Join(err, s.daemon.Close())
+func (s *Supervisor) Close() error {
+	return errors.Join(s.api.Close(), s.monitoring.Close(), s.daemon.Close())
 }
 
 // Configuration names the members of one range at one time.

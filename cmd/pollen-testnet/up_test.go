@@ -4,7 +4,9 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -163,4 +165,49 @@ func TestSupervisorsAreAddedAndRemovedInARunningNetwork(t *testing.T) {
 	t.Cleanup(func() { _ = added.Wait() })
 	waitForStatus(`(Supervisor +\S+: running.*\n){2}Supervisor +` + address + `: running`)
 	saveGreeting(t, peer)
+}
+
+func TestProbeAndMetricsShowAnOutageToAnotherMachine(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	directory := t.TempDir()
+	processes := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4")
+	networkFlag := "--network=" + filepath.Join(directory, localnet.NetworkFileName)
+	pollenPath, probeFlags := processes[0].Command[0], []string{"probe", networkFlag, "--timeout=1s", "--probe-key", filepath.Join(directory, "probe.key")}
+	startMonitored := func(arguments ...string) localnet.Process {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, errors.Join(err, listener.Close()))
+		command := exec.CommandContext(t.Context(), pollenPath, append(arguments, "--metrics-listen", listener.Addr().String())...)
+		require.NoError(t, command.Start())
+		t.Cleanup(func() { _ = command.Wait() })
+		return localnet.Process{APIURL: "http://" + listener.Addr().String()}
+	}
+	waitForBody := func(p localnet.Process, path, pattern string) {
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			body, _ := callAPI(t, p, http.MethodGet, path, "")
+			assert.Regexp(collect, pattern, body)
+		}, time.Minute, 200*time.Millisecond)
+	}
+	output, err := exec.CommandContext(t.Context(), pollenPath, probeFlags...).CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.Regexp(t, `0\* +ok +\S+ +ok.*\n1\* +ok +\S+ +ok`, string(output))
+
+	require.NoError(t, (&process.Process{Pid: int32(processes[0].PID)}).Kill())
+	require.Eventually(t, func() bool { return !isRunning(processes[0].PID) }, 10*time.Second, 10*time.Millisecond)
+	supervisor := startMonitored(processes[0].Command[1:]...)
+	peer := startMonitored("peer", networkFlag, "--api-listen=", "--role=client", "--data-dir", filepath.Join(directory, "monitored"))
+	probe := startMonitored(append(probeFlags, "--interval=1s")...)
+	waitForBody(supervisor, "/metrics", `pollen_supervisors\{state="down"\} 0`)
+	waitForBody(peer, "/health/live", `"ok"`)
+	waitForBody(probe, "/metrics", `(?s)_count\{operation="lookup",outcome="ok"\} [1-9].*pollen_probe_ranges 2`)
+	for _, path := range []string{"/", "/v1/status", "/v1/ranges/0*/recover", "/v1/records/self/name"} {
+		waitForBody(supervisor, path, "404 page not found")
+		waitForBody(peer, path, "404 page not found")
+	}
+
+	for _, p := range processes[1:] {
+		require.NoError(t, (&process.Process{Pid: int32(p.PID)}).Kill())
+	}
+	waitForBody(probe, "/metrics", `pollen_probe_range_failing\{operation="lookup",prefix="1\*"\} 1`)
+	runAndExpect(t, 4, pollenPath, probeFlags...)
 }

@@ -35,8 +35,13 @@ func (f directoryFlags) locate(role string) (*pollen.Network, string, error) {
 	return network, directory, err
 }
 
+type metricsFlag struct {
+	MetricsListen string `help:"Address at which other machines can read /metrics and /health/, without a token (default: none)." placeholder:"HOST:PORT"`
+}
+
 type daemonFlags struct {
 	directoryFlags
+	metricsFlag
 
 	Listen      string     `help:"UDP and TCP address to bind (default: a free port for a peer; the network file's port for the supervisor)." placeholder:"HOST:PORT"`
 	APIListen   string     `help:"Loopback address of the HTTP API; empty for none. Port 0 picks one and keeps it (default: ${api_address})." default:"${api_address}" placeholder:"HOST:PORT"`
@@ -83,7 +88,8 @@ func (c *peerCommand) Run(ctx context.Context) error {
 	}
 	options := peer.Options{
 		DataDirectory: directory, ListenAddress: c.Listen, PublicAddress: c.PublicAddress, MapPort: c.MapPort,
-		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger, ClientOnly: c.Role != peerRole,
+		UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, MetricsAddress: c.MetricsListen,
+		Logger: logger, ClientOnly: c.Role != peerRole,
 	}
 	if c.Key != "" {
 		if options.APIKey, err = loadKey(c.Key); err != nil {
@@ -110,7 +116,8 @@ func (c *supervisorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	s, err := supervisor.Start(network, supervisor.Options{
-		DataDirectory: directory, ListenAddress: c.Listen, UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, Logger: logger,
+		DataDirectory: directory, ListenAddress: c.Listen, UploadLimit: int(c.UploadLimit), APIAddress: c.APIListen, MetricsAddress: c.MetricsListen,
+		Logger: logger,
 	})
 	if err != nil {
 		return addHint(err, fs.ErrNotExist, `--data-dir must be the directory that "pollen network init" created, or a backup of it`)

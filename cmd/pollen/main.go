@@ -44,8 +44,9 @@ type commandLine struct {
 	Status     statusCommand     `cmd:"" group:"Daemons" help:"Show the state of a local daemon, or else of the network."`
 	Set        setCommand        `cmd:"" group:"Daemons" help:"Change the role or the upload limit of a running peer, until it stops."`
 
-	Network networkCommand `cmd:"" group:"Operators" help:"Create a network or replace its supervisor key."`
+	Network networkCommand `cmd:"" group:"Operators" help:"Create a network, or change its hosts and keys."`
 	Export  exportCommand  `cmd:"" group:"Operators" help:"Write the records of a running network, or of stopped peers, to an archive."`
+	Probe   probeCommand   `cmd:"" group:"Operators" help:"Measure a write and a lookup in every range: once, or with --metrics-listen until it is stopped."`
 	Ring    ringCommand    `cmd:"" group:"Operators" help:"Inspect and repair the ring through the running supervisor."`
 
 	Completion completionCommand `cmd:"" help:"Print a completion script for a shell."`
@@ -67,7 +68,7 @@ func run(ctx context.Context, arguments []string) error {
 		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.Vars{
 			"version": "pollen " + capabilities.GetVersion(), "config_file": locateConfigFile("config.toml"), "key_file": locateConfigFile("owner.key"),
-			"cache_directory": locateCacheDirectory(), "api_address": httpapi.DefaultAddress,
+			"probe_key_file": locateConfigFile("probe.key"), "cache_directory": locateCacheDirectory(), "api_address": httpapi.DefaultAddress,
 			"group_size": strconv.Itoa(supervisor.DefaultGroupSize), "genesis_peers": strconv.Itoa(supervisor.DefaultGenesisPeers),
 		})
 	command, err := parser.Parse(arguments)

@@ -42,7 +42,8 @@ func (s Samples) add(valueType prometheus.ValueType, name, help string, value fl
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, value)
 }
 
-func (s Samples) addHistogram(name, help string, histogram pollen.Histogram, labels Labels) {
+// AddHistogram reports the histogram pollen_{name}.
+func (s Samples) AddHistogram(name, help string, histogram pollen.Histogram, labels Labels) {
 	buckets := map[float64]uint64{}
 	for _, bucket := range histogram.Buckets {
 		buckets[bucket.MaxSeconds] = bucket.Count
@@ -113,7 +114,7 @@ func (a *peerAPI) collectMetrics(samples Samples) {
 	samples.AddCounter("recoveries", "Recoveries that this peer completed.", status.RecoveryCount, nil)
 	samples.AddCounter("sent_datagrams", "Datagrams sent.", status.Upload.DatagramCount, nil)
 	for outcome, histogram := range status.Lookups {
-		samples.addHistogram("lookup_duration_seconds", "Duration of lookups, by outcome. A batch counts each address.", histogram, Labels{"outcome": outcome})
+		samples.AddHistogram("lookup_duration_seconds", "Duration of lookups, by outcome. A batch counts each address.", histogram, Labels{"outcome": outcome})
 	}
 	for messageType, byteCount := range status.Upload.BytesByMessage {
 		samples.AddCounter("sent_bytes", "Bytes sent at the IP layer, by message type.", byteCount, Labels{"message": messageType})

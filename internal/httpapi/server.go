@@ -91,8 +91,11 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	return &Server{endpoint, server}, nil
 }
 
-// Close cancels the requests in progress and stops the server.
+// Close cancels the requests in progress and stops the server, which may be nil.
 func (s *Server) Close() error {
+	if s == nil {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	if s.server.Shutdown(ctx) != nil {
