@@ -17,7 +17,7 @@ files that are now only in git history. The [manual](../README.md#manual) descri
 | Transport | [No handshake](transport.md), [datagram version 4](datagram-version-4.md), [hole punching](hole-punching.md), [reachability](reachability.md), [NAT mappings](nat-mappings.md), [blocked UDP](udp-block.md) |
 | Processor time | [Wake-ups](wake-ups.md), [signatures](signatures.md), [one-core machines](one-core-machines.md), [profile with certified reads](processor-profile.md) |
 | Storage | [The log](store.md), [damage and restores](damage-and-restores.md) |
-| Supervisor | [Genesis load](genesis-load.md), [600,000 peers](supervisor-at-production-size.md), [range health](range-health.md) |
+| Supervisor | [Several supervisors](several-supervisors.md), [genesis load](genesis-load.md), [600,000 peers](supervisor-at-production-size.md), [range health](range-health.md) |
 | Deployment | [Interfaces](application-interfaces.md), [network file updates and capabilities](network-updates.md) |
 | Scale | [Where the time goes at full size](where-the-time-goes.md) |
 | Test tools | [Fast tests](fast-tests.md), [simulator](simulator.md), [its processor model](cpu-model.md), [simulation at scale](scale.md), [sampled groups under their whole load](whole-load.md), [the runner's figures](runner-measurements.md), [link emulation](link-emulation.md), [several machines](machines.md), [merging their results](gathering.md), [other DHTs](comparison.md) |

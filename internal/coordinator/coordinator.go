@@ -6,8 +6,8 @@
 // It creates a ring only while the mark of "pollen network init" is in its data directory, and removes
 // that mark as soon as any peer proves that a ring exists.
 //
-// After a restart, or the loss of most peers, it signs no list until the registry has refilled,
-// because colluders would register first. A supervisor that a partition leaves with enough peers
+// After a restart, or the loss of most peers, it signs no list until the registry has refilled, except urgent ones from its
+// saved leases, because colluders would register first. remote.go explains how several share the work. A supervisor that a partition leaves with enough peers
 // resumes sampling from its side, which favours colluders that reach both sides.
 //
 // Nothing that it signs leaves it before the state behind it is durable, so it signs nothing new while its disk fails.

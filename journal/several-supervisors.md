@@ -1,0 +1,54 @@
+# Several supervisors that agree on nothing
+
+## Problem
+
+One supervisor was a single point of failure for writes. An operator had two hours to restore it, a restart beside ordinary churn refused writes for over 95 s in two of four runs, and one process failed at a million peers.
+Since [named orderers](named-orderer.md) and [resets](resets.md), safety depends on nothing that it remembers, so its state can be a cache. A design study had rejected Raft, which loses committed orders when a replica
+returns with an empty disk, and proposed independent supervisors. We built that, with these changes. The rejected options were compared on paper only.
+
+| Question | The study | Built | Why |
+|---|---|---|---|
+| How many supervisors register a peer | Two | All of up to three, three of four or five, and two of more | With two of three, the loss of two uncovers a third of the blocks, so a third supervisor made two failures three times as likely to stop all lists. Now any two may fail |
+| A peer that falls back to a third | | No | The third cannot tell "the others are down" from "I am cut off from them", and would sample colluders that register everywhere: 25% with ten supervisors (computed) |
+| Registrations outside a shard | Refused | Accepted, and never sampled | Supervisors can see a dual-stack peer in different blocks, and have different revisions for a few seconds |
+| Who supplies a shard | The first live one in its ranking | The signer itself if it can, else any with 90% of the fullest registry | Up to three supervisors then need no request at all. The comparison also catches one that only colluders reach |
+| How a sample is divided | In proportion to reported weights | A race of exponential arrival times | Reports are up to 30 s old and count dead peers. In a race they change only the size of a round. It is also exact for a network with fewer peers than a list |
+| Failure detection | Heartbeats | Two unanswered polls | After its own pause, a supervisor that counts time believes all others dead, and takes the last range's orders over |
+| Saved leases | Avoid the refill | Serve only urgent lists during it | A closed network that restarts as a whole would get a short list of its first peers |
+
+## What the study had not seen
+
+- **Two signers fought.** A supervisor signed a new list whenever a configuration showed a higher number than its own, which is right after a restore. Between two signers that do not reach each other, it would end four terms every
+  few seconds. A foreign list now postpones the next by an interval, which also gives a standby its schedule.
+- **Equal list numbers.** Both use their clock, or the highest number plus one. Members with two lists of one number derive different successors. Each number is now congruent to its signer's index modulo 16.
+- **The last range names one store.** If that supervisor fails, the signer offers its own, and keeps it when the first returns: nobody can recover the handoff between two stores, so there should be few. A quorum of supervisors as orderer would
+  remove the window of about 10 s, but needs rounds, since split votes never resolve.
+- **Relearning cannot be shortened by asking another supervisor.** The loader stores a reset at A, A loses its disk and asks B, and the loader then reaches B. A would grant leases without the reset. Each waits its five minutes, and the others grant meanwhile.
+  Only a supervisor that watches the first create the ring skips that.
+- **A removed supervisor is dangerous while its key is accepted.** Honest peers stop renewing there, and colluders do not. It signs no list and grants no lease once it knows. `spec/fence.pml` with `CHANGING_LIST` (7.6 million states) shows that it must be stopped,
+  that an added one must relearn, and that the loader must take the list from the supervisors' replies.
+- **A peer without a slot never heard of an update.** It calls only its supervisor, which is spared the periodic check: 8 of 48 had not registered with an added one after 15 minutes. The puzzle reply now carries the revision.
+- **The warning of the old key relied on an accident.** Groups announced themselves after a key replacement because their lists were revoked. With saved leases they had new ones. A health probe now shows the member's countersignature.
+
+## A wrong guess
+
+We first demanded nine tenths of the weight too. With 48 peers and six supervisors, the one shard of 15 that two failures uncover can hold five, and the lists stopped. Three quarters bound the colluders' share at 6.7%.
+
+## Leases in a congested network
+
+A run with 25,000 peers [collapsed](where-the-time-goes.md), partly through reactions to slowness. A member whose supervisor was late asked all others for a lease, with retransmissions for 20 s and a new round every 5 s. Each failed revision check allowed another.
+Now a round starts with three requests, only grants release more, nothing is retransmitted, and one round runs at a time. These are requests for leases, revisions and registrations, per peer and second, in a simulated group of 31:
+
+| Links | Before | After |
+|---|--:|--:|
+| Calm | 0.035 | 0.035 |
+| Calm, without the supervisor | 0.27 | 0.22 |
+| 3 s of delay and 30% loss | 5.5 | 0.27 |
+| Nothing arrives | 10.4 | 0.26 |
+
+The price is that a fenced member needs three round trips in place of one for the grants of its group.
+
+## The probe
+
+A supervisor's health shows whether members would vote, not what a client gets. `pollen probe` uses two clients, because one would answer from the version that it has written. The monitoring port has no token, since Prometheus
+needed a new copy of that after every restore. It runs one handler at a time, at most ten a second for each path.
