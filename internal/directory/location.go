@@ -16,6 +16,9 @@ import (
 // the clients of a region choose the same ones, and a colluder gains nothing by claiming a nearer location in that region.
 const distanceStep = 60 * time.Millisecond
 
+// endingListCount candidate lists can arrive before a row is replaced. A term that they end counts as one distanceStep.
+const endingListCount = 4
+
 // Landmark is a bootstrap peer that defines a location. A peer's location is that of its nearest landmark.
 type Landmark struct {
 	Location uint8
@@ -65,7 +68,7 @@ func (d Distances) EstimateRTT(location uint8) time.Duration {
 	return 0
 }
 
-// SelectEntries returns up to count of the slots monitors, the nearest first and otherwise in slot order.
+// SelectEntries returns up to count of the slots monitors, the nearest first, and of those the ones with the longest terms.
 func (d Distances) SelectEntries(config *ring.Config, monitors ring.Slots, count int) []int {
 	var costs [ring.MaxGroupSize]time.Duration
 	size, slots := config.Size(), slices.Collect(monitors.All())
@@ -75,10 +78,12 @@ func (d Distances) SelectEntries(config *ring.Config, monitors ring.Slots, count
 		if !member.IsReachable() {
 			costs[slot] += 2 * distanceStep
 		}
-		// The next two candidate lists end these terms, and so would outdate the row before it is replaced.
-		if (slot+size-int(config.RotationCursor)%size)%size < 2*size/ring.ListsPerTerm {
-			costs[slot] += distanceStep / 2
+		// A row is about 20 minutes old when it is used, so it prefers the terms that end last.
+		termRank := (slot + size - int(config.RotationCursor)%size) % size
+		if termRank < endingListCount*size/ring.ListsPerTerm {
+			costs[slot] += distanceStep
 		}
+		costs[slot] += distanceStep * time.Duration(size-1-termRank) / time.Duration(size)
 	}
 	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
 	return slots[:min(count, len(slots))]

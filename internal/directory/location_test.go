@@ -36,15 +36,15 @@ func TestLandmarksDoNotDependOnTheOrderOfBootstrapPeers(t *testing.T) {
 	require.Equal(t, expected, mapLandmarks())
 }
 
-func TestEntriesAreNearAndOtherwiseInSlotOrder(t *testing.T) {
-	config := &ring.Config{RotationCursor: 60, Members: make([]ring.Member, 64)}
+func TestEntriesAreNearAndHaveLongTerms(t *testing.T) {
+	config := &ring.Config{RotationCursor: 56, Members: make([]ring.Member, 64)}
 	for slot, location := range []uint8{1, 3, 3, 3, 3, 0, 2, 1, 2} {
 		config.Members[slot] = ring.Member{Address: makeAddress(slot), Location: location}
 	}
 	distances := directory.Distances{{Location: 1, Milliseconds: 10}, {Location: 2, Milliseconds: 45}, {Location: 3, Milliseconds: 150}}
 	require.EqualValues(t, 1, distances.FindLocation())
-	// The terms of slots 60 to 3 end soon.
-	require.Equal(t, []int{6, 7, 8, 0, 5, 4}, distances.SelectEntries(config, config.Reachable(), 6))
+	// The terms of slots 56 to 7 end soon.
+	require.Equal(t, []int{8, 7, 6, 0, 5, 4}, distances.SelectEntries(config, config.Reachable(), 6))
 }
 
 func TestPeerHoldsItsSectionAndOnePageOfEachOther(t *testing.T) {

@@ -130,12 +130,13 @@ func (p *Page) ApplyReply(reply *message.PageReply, isAllowed func(ring.Contact)
 			updates[update.Prefix], covered = update, append(covered, update.Prefix)
 		}
 	}
-	var confirmedCount, votedCount int
+	confirmedCount, votedCount, hasDisputedRow := 0, 0, false
 	rows := make([]storedRow, 0, max(len(p.rows), len(covered)))
 	addVotes := func(row storedRow, update *message.RowUpdate) {
 		if update != nil || slices.ContainsFunc(covered, row.prefix.Overlaps) {
 			confirmedCount += row.addVotes(update, isAllowed)
 			votedCount += len(row.entries)
+			hasDisputedRow = hasDisputedRow || len(row.entries) > 0 && row.entries[0].score < confirmedScore
 		}
 		if len(row.entries) > 0 {
 			rows = append(rows, row)
@@ -153,7 +154,7 @@ func (p *Page) ApplyReply(reply *message.PageReply, isAllowed func(ring.Contact)
 	slices.SortStableFunc(rows, func(a, b storedRow) int { return cmp.Compare(b.entries[0].score, a.entries[0].score) })
 	p.rows = slices.Clone(rows[:min(len(rows), message.MaxPageRows)])
 	// A source in a group that has split holds half of the page.
-	return 2*confirmedCount > votedCount && 3*len(covered) > len(p.rows)
+	return !hasDisputedRow && 2*confirmedCount > votedCount && 3*len(covered) > len(p.rows)
 }
 
 // addVotes raises the score of the entries that update names, and lowers that of the others. update may be nil.

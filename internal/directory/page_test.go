@@ -94,6 +94,14 @@ func TestTwoFalseRepliesDisplaceNoEntry(t *testing.T) {
 	}
 }
 
+func TestSecondFalseVoteOnOneRowNeedsAnotherSource(t *testing.T) {
+	rows := buildRows(6, 1)
+	o := newSettledOwner(t, rows)
+	rows[9] = buildRows(6, 2)[9]
+	require.True(t, o.askSource(rows))
+	require.False(t, o.askSource(rows))
+}
+
 func TestTrueRepliesRemoveAFalsePage(t *testing.T) {
 	o, rows := newSettledOwner(t, buildRows(6, 2)), buildRows(6, 1)
 	require.Equal(t, 4, o.settle(rows))

@@ -15,8 +15,8 @@ import (
 const (
 	// maxListedEntries limits the result of ListEntries.
 	maxListedEntries = 8
-	// rowEntryCount is the size of a directory row. All five have left or collude for 0.7% of the groups after a storm.
-	rowEntryCount = 5
+	// rowEntryCount is the size of a directory row. In a calm ring, 1.4% of the rows have fewer than two honest members; with five, 3%.
+	rowEntryCount = 6
 	// entrySize is about the encoding of an entry point, in bytes.
 	entrySize = 41
 )

@@ -40,6 +40,7 @@ func (b *batchResult) merge(other *batchResult) {
 func (t *tally) mergeLatencies(other *tally) {
 	report.AddCounts(t.withRoute.milliseconds, other.withRoute.milliseconds)
 	report.AddCounts(t.withoutRoute.milliseconds, other.withoutRoute.milliseconds)
+	t.entries.merge(&other.entries)
 }
 
 // runBatches adds the results of batches to b. Each has its own seed, from firstIndex plus its index.

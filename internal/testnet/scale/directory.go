@@ -19,6 +19,8 @@ const (
 	maxEvictionDelay = 15 * time.Minute
 	// replayedRefreshCount refreshes decide the scores of a row.
 	replayedRefreshCount = 5
+	// maxReplayedSources ends a refresh of a row that never settles.
+	maxReplayedSources = 12
 	// maxRouteAge is the length of the history of a group.
 	maxRouteAge = replayedRefreshCount*routing.PageRefreshInterval*5/4 + routing.NeighbourRefreshInterval + maxEvictionDelay
 )
@@ -61,29 +63,31 @@ func (p *peer) replayRow(g *history, distances directory.Distances) directory.Pa
 	if adversary.SelectsTactic(s.attackPlan.Strategies, "false_page") {
 		colluderShare = attack / (attack + (1-attack)*s.scenario.Network.NAT[string(link.Public)])
 	}
-	applyReply := func(age time.Duration, period uint64) {
+	applyReply := func(age time.Duration, period uint64) (isSettled bool) {
 		request := page.BuildRequest(distances, uint16(s.random.Uint32()))
 		reply := directory.BuildReply(request, []message.Row{routing.BuildRow(g.getNeighbourProof(age), distances)})
 		if period > 0 {
 			reply = adversary.FalsifyPage(request, reply, p.link.Address().Addr(), period)
 		}
-		page.ApplyReply(reply, func(ring.Contact) bool { return true })
+		return page.ApplyReply(reply, func(ring.Contact) bool { return true })
 	}
+	isConfirmed := func() bool { return page.CountRows() > 0 && page.FindRow(g.prefix).IsConfirmed }
 	ages := []time.Duration{s.drawDuration(routing.PageRefreshInterval)}
 	for len(ages) < replayedRefreshCount {
 		ages = append(ages, ages[len(ages)-1]+routing.PageRefreshInterval*3/4+s.drawDuration(routing.PageRefreshInterval/2))
 	}
-	// The first download.
-	ages = append(ages, slices.Repeat(ages[len(ages)-1:], 2)...)
 	for _, age := range slices.Backward(ages) {
-		// After a false page, the peer asks another source at once. A few false rows stay until the next refresh.
-		for s.random.Float64() < colluderShare/2 {
-			applyReply(age, 1)
-		}
-		if s.random.Float64() < colluderShare/2 {
-			applyReply(age, adversary.FalseRowPeriod)
-		} else {
-			applyReply(age, 0)
+		// After a false page, the peer asks further sources until they agree. A few false rows stay until the next refresh.
+		for isDisputed, isSettled, count := false, false, 0; !isSettled && count < maxReplayedSources; count++ {
+			switch draw := s.random.Float64(); {
+			case draw < colluderShare/2:
+				isDisputed = !applyReply(age, 1)
+				isSettled = !isDisputed
+			case draw < colluderShare:
+				isSettled = applyReply(age, adversary.FalseRowPeriod) || !isDisputed && isConfirmed()
+			default:
+				isSettled = applyReply(age, 0) || !isDisputed && isConfirmed()
+			}
 		}
 	}
 	return page

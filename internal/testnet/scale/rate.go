@@ -115,6 +115,7 @@ type RateResult struct {
 	// heartbeats, so it is also right for datagrams that serve several lookups. Messages splits it by type.
 	Lookups  Lookups         `json:"lookups"`
 	Messages map[string]Cost `json:"messages_per_lookup"`
+	Entries  EntryQuality    `json:"entries"`
 	// BusiestUpload has one sample for each group: the upload of the honest member that sends most during Duration.
 	BusiestUpload report.Quantiles `json:"busiest_member_upload_bytes_s"`
 	First         report.Latency   `json:"first_lookups"`
@@ -170,6 +171,7 @@ func (r *RateResult) summarizeBatches(total *batchResult) {
 	for name, traffic := range total.messages {
 		r.Messages[name] = computeCost(traffic, count)
 	}
+	r.Entries = total.measured.entries.summarize()
 	r.First, r.Login = total.first.summarize().Latency, total.login.summarize().Latency
 	if len(total.cpuPercents) > 0 {
 		r.CPUPercent = new(report.NewQuantiles(total.cpuPercents))
