@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/invariant"
@@ -39,11 +41,17 @@ func TestColluderCannotInjectRecordsThroughStateTransfer(t *testing.T) {
 	}
 }
 
+func listMembersBySlot(n *testNetwork, config *ring.Config) []*testPeer {
+	return slices.SortedFunc(slices.Values(n.ListMembers(config)), func(a, b *testPeer) int {
+		return config.FindSlot(a.Key.ID()) - config.FindSlot(b.Key.ID())
+	})
+}
+
 func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
 	config := n.WaitUntilHealthy(time.Minute)[0]
-	members, sequence := n.ListMembers(config), 0
+	members, sequence := listMembersBySlot(n, config), 0
 	// writeFor returns the share of the written copies that the members have stored.
 	writeFor := func(sender *testPeer, duration time.Duration, recipientCount int) float64 {
 		storedCount, writeCount := 0, int(duration/time.Second)
@@ -69,4 +77,37 @@ func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T)
 	require.Less(t, writeFor(members[0], 10*time.Minute, config.Size()/4), 0.1, "partial writes")
 	require.InDelta(t, 1, writeFor(members[1], time.Minute, config.Size()), 0, "writes of another member")
 	n.ServeFor(time.Minute)
+}
+
+func TestPartialWritesThroughAForwarderLeaveItsWritesFree(t *testing.T) {
+	slowtest.Skip(t)
+	for name, isMember := range map[string]bool{"client": false, "member": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
+			config := n.WaitUntilHealthy(time.Minute)[0]
+			members, sender := listMembersBySlot(n, config), n.Client.Transport
+			if isMember {
+				sender = members[1].Transport
+			}
+			buildWrite := func(name string, forward ring.Slots) *message.Write {
+				r, err := record.Sign(record.Record{Name: name, Sequence: 1, Value: make([]byte, 1000)}, n.Parameters.ID, members[0].Key)
+				require.NoError(t, err)
+				return &message.Write{QueryHeader: message.QueryHeader{Ref: config.Ref, Forward: forward}, Records: []*record.Record{r}}
+			}
+			for index := range 600 {
+				write := buildWrite(strconv.Itoa(index), ring.Slots(n.Random().Uint64())&config.AllSlots())
+				sender.Call(config.Contact(0), write, rpc.CallOptions{}, func(message.Message, error) {})
+				n.RunFor(time.Second)
+			}
+			write, storedCount := buildWrite("own", 0), 0
+			for slot, member := range members {
+				members[0].Transport.Send(config.Contact(slot), write)
+				n.RunFor(100 * time.Millisecond)
+				if _, isStored := member.Groups.Store().Lookup(write.Records[0].Key()); isStored {
+					storedCount++
+				}
+			}
+			require.GreaterOrEqual(t, storedCount, config.Quorum())
+		})
+	}
 }

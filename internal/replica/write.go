@@ -31,7 +31,13 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	if forgedAt, found := v.forgedAt.Get(request.From); found && v.env.Now()-forgedAt < forgeryPenalty {
 		return
 	}
-	if !request.Admit(describeWrite(write, v.authority.FindConfig(write.Ref))) {
+	config := v.authority.FindConfig(write.Ref)
+	if v.mustReachAllMembers(request, write, config) {
+		header := write.QueryHeader
+		header.Forward = config.AllSlots()
+		write = write.CopyWithHeader(header).(*message.Write)
+	}
+	if !request.Admit(describeWrite(write, config)) {
 		request.Reply(&message.Busy{})
 		return
 	}
@@ -60,7 +66,21 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	default:
 		v.sendVote(request, write, vote, nil)
 	}
-	v.forwardWrite(request, write)
+	if vote.Status != message.VoteNeedsWork || !v.isInDebt(request, write) {
+		v.forwardWrite(request, write)
+	}
+}
+
+// mustReachAllMembers reports whether write asks for the forwarding of a new record on behalf of a peer outside config, which may be nil.
+// Members charge the forwarder for those that it omits. So only a member may name a share, and none that is in debt.
+func (v *Replica) mustReachAllMembers(request *rpc.Request, write *message.Write, config *ring.Config) bool {
+	isRecord := func(r *record.Record) bool { return r.Role == record.RoleRecord }
+	return write.Forward != 0 && config != nil && config.FindSlot(request.From) < 0 && slices.ContainsFunc(v.planChange(write).records, isRecord)
+}
+
+func (v *Replica) isInDebt(request *rpc.Request, write *message.Write) bool {
+	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
+	return found && membership.Debts.GetPressure(writedebt.NewAccount(membership.Config, request.From, request.Address)) > 0
 }
 
 // restoreValues returns write with the stored records in place of those whose values it omits, or nil if one is missing.

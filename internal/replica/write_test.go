@@ -42,7 +42,7 @@ func TestMalformedWriteIsNeitherStoredNorForwarded(t *testing.T) {
 	}
 	require.Zero(t, countForwardedCopies(valid), "the sender has just forged a record")
 	f.RunFor(forgeryPenalty)
-	require.EqualValues(t, 3, countForwardedCopies(valid))
+	require.EqualValues(t, ring.MaxGroupSize-1, countForwardedCopies(valid), "a new record goes to all other members")
 }
 
 func TestZeroSignatureOfSmallOrderOwnerGetsNoForwardedVote(t *testing.T) {

@@ -25,14 +25,17 @@ import (
 // Debts and sizes are in bytes.
 const (
 	// sessionWeight limits what one partner decides, because it may lag or lie.
-	sessionWeight = 8 << 10
+	sessionWeight = 4 << 10
 	// freeDebt needs no work, and maxDebt the most.
 	freeDebt = 3 * sessionWeight
 	maxDebt  = 2 * freeDebt
-	// A record that a partner holds cancels one in creditDivisor of its size, and a session at least minCredit. So a sender
-	// must reach five of six members, and lying partners need more than a sixth of the group to put a busy one into debt.
-	creditDivisor = 5
-	minCredit     = 1 << 10
+	// Records that a partner holds cancel one in creditDivisor of their size, up to that share of sessionWeight. So it takes
+	// a fifth of the members, omitted or lying, to put a sender into debt.
+	creditDivisor = 4
+	// minCredit lets a debt expire within hours. Each byte of it is worth up to 60 to a sender of unique records.
+	minCredit = 32
+	// One in lossDivisor of a sender's bytes may be missing, because the network loses some.
+	lossDivisor = 16
 	// headerSize is about the size of a record without its value.
 	headerSize = 128
 )
@@ -130,9 +133,9 @@ func (l *Ledger) Settle(prefix keyspace.Prefix, startedAt time.Duration, lacks f
 }
 
 func (d *debt) settle() {
-	divisor := max(d.heldSize+d.missingSize, sessionWeight)
-	credit := max(d.heldSize*sessionWeight/divisor/creditDivisor, minCredit)
-	*d = debt{account: d.account, size: min(max(d.size+d.missingSize*sessionWeight/divisor-credit, 0), maxDebt)}
+	charge := min(max(d.missingSize-(d.heldSize+d.missingSize)/lossDivisor, 0), sessionWeight)
+	credit := max(min(d.heldSize, sessionWeight-charge)/creditDivisor, minCredit)
+	*d = debt{account: d.account, size: min(max(d.size+charge-credit, 0), maxDebt)}
 }
 
 func (l *Ledger) findDebt(account Account) int {

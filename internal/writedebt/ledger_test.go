@@ -49,7 +49,7 @@ func (f *fixture) runSession(recordCount int, missingShare float64) float64 {
 
 func TestOnlyASenderThatOmitsManyMembersPays(t *testing.T) {
 	for _, recordCount := range []int{8, 24, 1000} {
-		for missingShare, paysWork := range map[float64]bool{0: false, 0.08: false, 0.3: true, 0.7: true} {
+		for missingShare, paysWork := range map[float64]bool{0: false, 0.02: false, 0.25: true, 0.7: true} {
 			f, maxPressure := newFixture(t), 0.0
 			for range 100 {
 				maxPressure = max(maxPressure, f.runSession(recordCount, missingShare))
@@ -61,7 +61,7 @@ func TestOnlyASenderThatOmitsManyMembersPays(t *testing.T) {
 }
 
 func TestLyingPartnersRarelyPutABusySenderIntoDebt(t *testing.T) {
-	const sessionCount, liarShare = 2000, 4.0 / 64
+	const sessionCount, liarShare = 2000, 6.0 / 64
 	f, chargedCount := newFixture(t), 0
 	for range sessionCount {
 		missingShare := 0.0
@@ -75,16 +75,17 @@ func TestLyingPartnersRarelyPutABusySenderIntoDebt(t *testing.T) {
 	require.Less(t, chargedCount, sessionCount/50)
 }
 
-func TestDebtEndsWithoutFurtherWrites(t *testing.T) {
-	f := newFixture(t)
-	for range 20 {
-		f.runSession(100, 1)
+func TestCompleteWritesRepayADebtSoonerThanSilence(t *testing.T) {
+	for recordCount, expectedSessionCount := range map[int]int{4: 12, 0: 384} {
+		f, sessionCount := newFixture(t), 0
+		for range 20 {
+			f.runSession(100, 1)
+		}
+		for ; sessionCount < 1000 && f.GetPressure(f.sender) > 0; sessionCount++ {
+			f.runSession(recordCount, 0)
+		}
+		assert.InEpsilon(t, expectedSessionCount, sessionCount, 0.1, "%d records for each session", recordCount)
 	}
-	require.InDelta(t, 1, f.GetPressure(f.sender), 0)
-	for range 24 {
-		f.runSession(0, 0)
-	}
-	require.Zero(t, f.GetPressure(f.sender))
 }
 
 func TestPromisesAndWritesInFlightAreNotCharged(t *testing.T) {
