@@ -159,3 +159,12 @@ func TestBusySourcesServeACopyOnceAMemberNeedsIt(t *testing.T) {
 	require.True(t, isDone)
 	learner.RequireHolds(records...)
 }
+
+func TestNearlyCurrentStoreWaitsForNoSilentMember(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 500, 1, 0)
+	sources, restarted, outdated := g.AddPeers(8, records...), g.AddPeer(records[10:]...), g.AddPeer(records[400:]...)
+	syncgroup.SilencePeers(sources[:3])
+	require.Less(t, runCopy(g, restarted, sources), time.Second)
+	runCopy(g, outdated, sources)
+	outdated.RequireHolds(records...)
+}
