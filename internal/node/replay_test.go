@@ -256,9 +256,21 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 	r.exerciseWatchChecks()
 	r.exerciseDivergentHandoff()
 	r.exerciseMembership()
-	// TestReplayedRequestsOfALoaderChangeNothing in package reset has the others.
-	isFromLoader := func(name string) bool { return slices.Contains([]string{"ResetRequest", "Seal", "Load", "Open"}, name) }
-	r.replayRequests(slices.DeleteFunc(listRequestTypes(t, "../*/*.go"), isFromLoader))
+	// TestReplayedRequestsOfALoaderChangeNothing in package reset and the next test have these.
+	otherTypes := []string{"ResetRequest", "Seal", "Load", "Open", "SupervisorStatusRequest", "SampleRequest"}
+	r.replayRequests(slices.DeleteFunc(listRequestTypes(t, "../*/*.go"), func(name string) bool { return slices.Contains(otherTypes, name) }))
+}
+
+// Four supervisors shard the registry, so each list takes their polls and their parts of a sample.
+func TestDelayedDuplicatesAmongSupervisorsChangeNothing(t *testing.T) {
+	slowtest.Skip(t)
+	shortenLists := func(timing *ring.Timing) { timing.ListInterval = 4 * time.Minute }
+	r := startRecording(&testNetwork{cluster.Start(t, cluster.Options{
+		PeerCount: 40, GroupSize: 10, SupervisorCount: 4, AdjustTiming: []func(*ring.Timing){cluster.DisableResizes, shortenLists},
+	})})
+	firstEpoch := r.WaitUntilHealthy(time.Minute)[0].Epoch
+	r.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Epoch > firstEpoch+1 })
+	r.replayRequests(nil)
 }
 
 // replayRequests delivers every recorded datagram again. They must include a request of each of expectedTypes.
