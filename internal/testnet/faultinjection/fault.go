@@ -33,6 +33,7 @@ var allFaults = []fault{
 	{"restored_files", (*run).restoreFiles},
 	{"partition", (*run).partitionNetwork},
 	{"divided_group", (*run).divideGroup},
+	{"address_change", (*run).changeAddresses},
 	{"filter", (*run).filterSteps},
 	{"hidden_decision", (*run).hideDecision},
 	{"stall", (*run).stallGroup},

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/store"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/invariant"
+	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/simulate"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -40,6 +41,8 @@ type machine struct {
 	index      int
 	isColluder bool
 	disk       *store.MemoryDisk
+	// router is nil if the machine declares its address.
+	router *router
 	// oldImage is a copy of the disk from earlier in the run, or nil.
 	oldImage *store.Snapshot
 	// id is the identity of the latest run.
@@ -55,6 +58,9 @@ func (m *machine) isRunning() bool { return m.peer != nil && m.peer.Host.IsRunni
 func (m *machine) getAddress() netip.AddrPort { return virtual.MakeAddress(m.index) }
 
 func (m *machine) getContact() ring.Contact {
+	if m.router != nil {
+		return m.peer.Node.Status().Contact
+	}
 	return ring.Contact{ID: m.peer.ID(), Address: m.getAddress()}
 }
 
@@ -87,6 +93,7 @@ func (r *run) startNetwork() {
 	for index := range honestCount + colluderCount {
 		m := &machine{index: index, isColluder: index >= honestCount, disk: store.NewMemoryDisk(r.control)}
 		m.disk.SyncDelay = pickRandom(r.random, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
+		m.router = r.drawRouter(m)
 		r.machines = append(r.machines, m)
 	}
 	r.startMachines(r.machines[:honestCount], r.machines[honestCount:])
@@ -130,7 +137,12 @@ func (r *run) start(m *machine) {
 		name = fmt.Sprintf("colluder-%d", m.index)
 	}
 	options := r.buildPeerOptions(name, m.index)
-	options.Disk, options.IsColluder, options.Node.PublicAddress = m.disk, m.isColluder, m.getAddress()
+	options.Disk, options.IsColluder = m.disk, m.isColluder
+	if m.router == nil {
+		options.Node.PublicAddress = m.getAddress()
+	} else {
+		options.Node.IsLocalAddress = func(netip.Addr) bool { return m.router.natType == link.Public }
+	}
 	m.peer = mustStartPeer(options)
 	if m.id != m.peer.ID() {
 		// A crash before the first sync loses the member key too.

@@ -42,6 +42,8 @@ type parameters struct {
 	hasRestore bool
 	// keepsFullGroups gives the network the minimum group size of a public one.
 	keepsFullGroups bool
+	// hasNAT gives each honest peer but the bootstrap peers a router, and lets it detect its address.
+	hasNAT bool
 }
 
 func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -75,7 +77,7 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
-		"product supervisor %t, supervisors %d, growing %t, expiry %t, restore %t, full groups %t, faults %v, tactics %v",
+		"product supervisor %t, supervisors %d, growing %t, expiry %t, restore %t, full groups %t, NAT %t, faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
-		p.hasProductSupervisor, p.supervisorCount, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, listFaultNames(p.faults), p.tactics)
+		p.hasProductSupervisor, p.supervisorCount, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, p.hasNAT, listFaultNames(p.faults), p.tactics)
 }

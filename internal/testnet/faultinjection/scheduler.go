@@ -67,21 +67,22 @@ func (r *run) drawDuration(limit time.Duration) time.Duration {
 func (r *run) transmit(_ *virtual.Host, packet virtual.Packet) {
 	r.trace.Write(packet.Payload)
 	from, to := findIndex(packet.From), findIndex(packet.To)
+	r.translateSource(&packet)
 	isCut := func(p *partition) bool { return p.drops(from, to) }
 	if slices.ContainsFunc(r.partitions, isCut) || !r.isCalm && r.random.Float64() < r.lossShare {
 		return
 	}
 	if r.isCalm {
-		r.network.Deliver(r.drawDuration(r.maxDelay), packet)
+		r.deliver(r.drawDuration(r.maxDelay), packet)
 		return
 	}
 	delayLimit := r.maxDelay
 	if r.random.Float64() < stragglerShare {
 		delayLimit = maxStragglerDelay
 	}
-	r.network.Deliver(r.drawDuration(delayLimit), packet)
+	r.deliver(r.drawDuration(delayLimit), packet)
 	if r.random.Float64() < r.duplicateShare {
-		r.network.Deliver(r.drawDuration(maxStragglerDelay), packet)
+		r.deliver(r.drawDuration(maxStragglerDelay), packet)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/nat"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/routing"
 	"pollen.example/pollen/internal/rpc"
@@ -50,11 +51,17 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	rpc.Handle(mux, s.handleAnnouncement)
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.WriteLeaseRequest) { request.Reply(s.grantLease()) })
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.PuzzleRequest) {
-		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}, WriteLease: *s.grantLease()})
+		request.Reply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: admission.MinWork}, WriteLease: *s.grantLease(), SeedPeers: s.sampleSeedPeers()})
 	})
 	rpc.Handle(mux, func(request *rpc.Request, _ *message.Registration) {
 		request.Reply(&message.RegistrationReply{Accepted: true, Source: request.Address})
 	})
+	nat.ServeDialBacks(host, s.transport, mux)
+	if r.hasNAT {
+		r.isCalm = true
+		r.network.RunFor(detectionDelay)
+		r.isCalm = false
+	}
 	for index := range uint64(1) << r.genesisDepth {
 		s.startGroup(s.draftConfig(keyspace.Prefix{}.Extend(index, r.genesisDepth)))
 	}
@@ -75,6 +82,7 @@ func (s *supervisor) draftConfig(prefix keyspace.Prefix) *ring.Config {
 	for _, contact := range contacts[:s.run.groupSize] {
 		config.Members = append(config.Members, contact.ToMember())
 	}
+	config.SetOutsideRelays(contacts)
 	config.ListNumber = s.signList(config).Number
 	return config
 }
@@ -101,6 +109,16 @@ func (s *supervisor) shuffleRunning(config *ring.Config) (colluders, honest []ri
 		}
 	}
 	return colluders, honest
+}
+
+func (s *supervisor) sampleSeedPeers() (seedPeers []ring.Contact) {
+	colluders, honest := s.shuffleRunning(new(ring.Config))
+	for _, contact := range slices.Concat(colluders, honest) {
+		if contact.Address.IsValid() && len(seedPeers) < message.MaxSeedPeers {
+			seedPeers = append(seedPeers, contact.ToMember().ToContact())
+		}
+	}
+	return seedPeers
 }
 
 // signList replaces the list of config and returns it, or returns nil if no honest peer runs.
