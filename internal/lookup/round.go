@@ -74,7 +74,8 @@ type roundResult struct {
 func (r *round) start(deadline time.Duration) {
 	// A fence follows a read anyway.
 	first := r.write.Records[0]
-	if first.Role != record.RolePromise || !r.client.collector.IsOverloaded(first.NameKey()) {
+	isFirstRound := first.Role == record.RolePromise || first.Kind == record.KindBlob
+	if !isFirstRound || !r.client.collector.IsOverloaded(first.NameKey()) {
 		r.startCall(deadline)
 		return
 	}

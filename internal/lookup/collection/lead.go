@@ -31,6 +31,8 @@ const (
 	firstBatchTimeout = 50 * time.Millisecond
 	// refusedBackoffStep lets the delay between the rounds of a refused write reach its maximum.
 	refusedBackoffStep = 5
+	// Above maxIdleLoadDelay, the load is a likelier cause of a timeout than the leader.
+	maxIdleLoadDelay = 100 * time.Millisecond
 	// maxProgressTime limits writeTimes.progress, and applies without a measurement.
 	maxProgressTime = 1500 * time.Millisecond
 	// progressLifetime is how long that measurement is valid.
@@ -115,8 +117,14 @@ func (c *Call) mayAskLeader(s leaderSummary) bool {
 	if c.round > 0 && c.IsPrepared {
 		refusalLimit = maxLeaderRefusals / 2
 	}
+	if c.isUnderLoad() {
+		// Saturated members drop queries without an answer. The end of the round lets the window of the range shrink.
+		failureLimit, refusalLimit = 1, min(refusalLimit, 2)
+	}
 	return c.state == callDispatching && !s.isCollecting && s.failureCount < failureLimit && s.refusalCount < refusalLimit && s.finishedCount < 2
 }
+
+func (c *Call) isUnderLoad() bool { return c.collector.transport.GetLoadDelay() > maxIdleLoadDelay }
 
 // lead sends the write to a leader, unless one is collecting votes or too many have failed in this round.
 func (c *Call) lead(useful ring.Slots) {
@@ -179,7 +187,7 @@ func (c *Call) chooseProbes(monitors []int) (probes ring.Slots) {
 	collector, t := c.collector, c.target
 	isInformed := collector.writeTimes.isValid(collector.env.Now())
 	hasLeader := collector.ranker.HasForwarded(t.Config().Members[monitors[0]].ID)
-	if c.round > 0 || len(c.exchanges) > 0 || isInformed && hasLeader || collector.transport.GetQueueDelay() > 0 {
+	if c.round > 0 || len(c.exchanges) > 0 || isInformed && hasLeader || collector.transport.GetQueueDelay() > 0 || c.isUnderLoad() {
 		return 0
 	}
 	count := min(maxWriteProbes, writeProbeBytes/c.policy.querySize, t.Config().Size()/8)
