@@ -6,15 +6,14 @@ import (
 	"fmt"
 
 	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/inbox"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 )
 
 // The errors of a Client. Test for them with [errors.Is].
 var (
-	// ErrNotFound means that a quorum holds no value at the address, or no inbox.
-	ErrNotFound = inbox.ErrNotFound
+	// ErrNotFound means that a quorum holds no value at the address, or no such inbox or account.
+	ErrNotFound = lookup.ErrNotFound
 	// ErrDeleted means that the latest version is a tombstone. It also matches ErrNotFound.
 	ErrDeleted = fmt.Errorf("%w: deleted by its owner", ErrNotFound)
 	// ErrRevoked means that the latest version is a revocation. It accompanies ErrDeleted in a
@@ -33,6 +32,9 @@ var (
 	// ErrVersionLost accompanies ErrUnavailable if the network has only older versions than one that this client
 	// has returned, whose write was not saved. Reads and watches continue once the owner has written again.
 	ErrVersionLost = lookup.ErrVersionLost
+	// ErrSignerRevoked means that a device is not one of its account. In a read it accompanies ErrUnavailable: that
+	// device has signed the latest version, and reads succeed again once another one has written.
+	ErrSignerRevoked = lookup.ErrSignerRevoked
 	// ErrSuperseded means that another write, which may have failed, has begun with a sequence as high as that of the
 	// record to publish. If an earlier call has sent that record, it can still be the latest version.
 	ErrSuperseded = lookup.ErrSuperseded
@@ -51,7 +53,7 @@ var (
 
 // isAnswered reports whether a quorum answered the read that returned err.
 func isAnswered(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrReopened)
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrReopened) || errors.Is(err, ErrSignerRevoked)
 }
 
 // wrapError names the failed operation. A context deadline also counts as ErrUnavailable.

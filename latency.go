@@ -12,7 +12,7 @@ import (
 
 const outcomeCancelled = "cancelled"
 
-var lookupOutcomes = []string{"ok", "not_found", "deleted", "revoked", "expired", "unavailable", outcomeCancelled}
+var lookupOutcomes = []string{"ok", "not_found", "deleted", "revoked", "expired", "signer_revoked", "unavailable", outcomeCancelled}
 
 // Histogram counts lookups by latency, from the call to its return.
 type Histogram struct {

@@ -20,6 +20,7 @@ type writeOptions struct {
 	expiresAt     time.Time
 	lifetime      time.Duration
 	preconditions []func(current *Record) error
+	account       *Owner
 
 	failsIfExpired, failsIfNewer, isIdempotent bool
 	// mayExist is set for the blobs of a large value.
@@ -97,6 +98,10 @@ func applyOptions(options []WriteOption, kind Kind, isSigned bool) (chosen write
 		err = fmt.Errorf("%w: a %s has no expiry", ErrInvalid, kind)
 	case chosen.preconditions != nil && kind == KindBlob:
 		err = fmt.Errorf("%w: a blob takes no precondition", ErrInvalid)
+	case chosen.account != nil && !chosen.account.IsAccount():
+		err = errNoAccountID
+	case chosen.account != nil && (isSigned || kind > KindTombstone):
+		err = fmt.Errorf("%w: InAccount applies only to values and tombstones that are not signed yet", ErrInvalid)
 	case chosen.failsIfNewer && !isSigned:
 		err = fmt.Errorf("%w: FailIfNewer applies only to a signed record", ErrInvalid)
 	}

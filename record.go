@@ -63,6 +63,8 @@ type Record struct {
 	// ValueHash is the SHA-256 of the value. The signature covers it in place of Value.
 	ValueHash Hash
 	Signature [64]byte
+	// Certificate is set exactly if Owner is an account.
+	Certificate *Certificate
 }
 
 // Receipt identifies a saved version.
@@ -86,7 +88,7 @@ func (r *Record) Hash() Hash { return r.toInternal().Hash() }
 func (r *Record) Receipt() Receipt { return Receipt{r.Owner, r.Name, r.Sequence, r.Hash()} }
 
 // Verify checks the fields and the owner's signature. A Client verifies what it returns, so only
-// records from other sources need it. It does not show that r is the latest version.
+// records from other sources need it. It does not show that r is the latest version, or that its device is not revoked.
 func (r *Record) Verify(network *Network) error {
 	return r.toInternal().VerifyAuthorship(network.getRawID())
 }
@@ -98,7 +100,7 @@ func newRecord(r *record.Record) *Record {
 	}
 	return &Record{
 		Kind: Kind(r.Kind), Owner: Owner(r.Owner), Name: r.Name, Sequence: r.Sequence, ExpiresAt: decodeExpiry(r.ExpiresAt),
-		Value: bytes.Clone(r.Value), ValueHash: r.ValueHash, Signature: r.Signature,
+		Value: bytes.Clone(r.Value), ValueHash: r.ValueHash, Signature: r.Signature, Certificate: newCertificate(r.Certificate),
 	}
 }
 
@@ -106,7 +108,7 @@ func newRecord(r *record.Record) *Record {
 func (r *Record) toInternal() *record.Record {
 	return &record.Record{
 		Kind: record.Kind(r.Kind), Owner: identity.ID(r.Owner), Name: r.Name, Sequence: r.Sequence, ExpiresAt: encodeExpiry(r.ExpiresAt),
-		Value: bytes.Clone(r.Value), ValueHash: r.ValueHash, Signature: r.Signature,
+		Value: bytes.Clone(r.Value), ValueHash: r.ValueHash, Signature: r.Signature, Certificate: r.Certificate.toInternal(),
 		Pruned: len(r.Value) == 0 && !r.ExpiresAt.IsZero() && r.ValueHash != Hash{} && r.ValueHash != sha256.Sum256(nil),
 	}
 }
@@ -137,6 +139,8 @@ type recordJSON[Integer ~string] struct {
 	Value     []byte  `json:"value"`
 	ValueHash Hash    `json:"value_hash"`
 	Signature []byte  `json:"signature"`
+
+	Certificate *Certificate `json:"certificate,omitzero"`
 }
 
 // MarshalJSON implements json.Marshaler, in the format of docs/records.md.
@@ -144,7 +148,7 @@ func (r Record) MarshalJSON() ([]byte, error) {
 	return json.Marshal(recordJSON[string]{
 		Kind: r.Kind.String(), Owner: r.Owner, Name: r.Name,
 		Sequence: strconv.FormatUint(r.Sequence, 10), ExpiresAt: strconv.FormatUint(encodeExpiry(r.ExpiresAt), 10),
-		Value: append([]byte{}, r.Value...), ValueHash: r.ValueHash, Signature: r.Signature[:],
+		Value: append([]byte{}, r.Value...), ValueHash: r.ValueHash, Signature: r.Signature[:], Certificate: r.Certificate,
 	})
 }
 
@@ -173,7 +177,7 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 	}
 	*r = Record{
 		Kind: Kind(kind), Owner: fields.Owner, Name: fields.Name, Sequence: sequence, ExpiresAt: decodeExpiry(expiresAt),
-		Value: fields.Value, ValueHash: fields.ValueHash, Signature: [64]byte(fields.Signature),
+		Value: fields.Value, ValueHash: fields.ValueHash, Signature: [64]byte(fields.Signature), Certificate: fields.Certificate,
 	}
 	return nil
 }

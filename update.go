@@ -23,6 +23,9 @@ func (c *Client) Update(
 ) (*Record, error) {
 	address := Address{key.Owner(), name}
 	chosen, err := applyOptions(options, KindValue, false)
+	if chosen.account != nil {
+		address.Owner = *chosen.account
+	}
 	if err == nil && chosen.preconditions != nil {
 		err = fmt.Errorf("%w: Update takes no precondition; return an error from change instead", ErrInvalid)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/daemon"
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/record"
@@ -35,7 +36,7 @@ func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result
 	return queue.start(ctx, c.getDaemon(), func(n *node.Node, hasEnded func() bool) env.Cancel {
 		var cancels []env.Cancel
 		for _, address := range watched {
-			cancels = append(cancels, n.Client.WatchUntil(address.deriveKey(), hasEnded, func(result lookup.GetResult) {
+			cancels = append(cancels, n.Client.WatchAddress(identity.ID(address.Owner), address.Name, hasEnded, func(result lookup.GetResult) {
 				found, err := convertResult(result)
 				queue.push(Result{address, found, wrapError("watch", address, err)})
 			}))

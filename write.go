@@ -76,6 +76,9 @@ func (c *Client) startDraft(
 	if err != nil {
 		return newFailedWrite(wrapError(operation, subject, err))
 	}
+	if chosen.account != nil {
+		draft.Owner, subject = *chosen.account, Address{*chosen.account, draft.Name}
+	}
 	draft.ExpiresAt = chosen.expiresAt
 	unsigned := *draft.toInternal()
 	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
@@ -123,6 +126,9 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, options lo
 // GetNextSequence returns the sequence number for a record to be signed elsewhere. It is above that of every write
 // that was sent before the call, and above the earlier results of c.
 func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, error) {
+	if address.Owner.IsAccount() {
+		return 0, wrapError("get next sequence of", address, fmt.Errorf("%w: a device signs with Put and InAccount", ErrInvalid))
+	}
 	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).GetNextSequence)
 }
 

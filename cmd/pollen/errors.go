@@ -69,6 +69,9 @@ func reportError(err error) int {
 	if errors.Is(err, pollen.ErrOutcomeUnknown) {
 		classified.hint = "the write may still take effect; repeat it only if it does no harm twice"
 	}
+	if errors.Is(err, pollen.ErrSignerRevoked) {
+		classified.hint = "write the name with a current device of the account"
+	}
 	if classified.hint != "" {
 		printProgress("hint: %s", classified.hint)
 	}

@@ -28,16 +28,17 @@ type commandLine struct {
 	Config  string           `help:"TOML file with default settings (default: ${config_file})." placeholder:"FILE" type:"path"`
 	Version kong.VersionFlag `help:"Print the version." env:"-"`
 
-	Keygen keygenCommand `cmd:"" group:"Records" help:"Create an owner key and print the owner id."`
-	Put    putCommand    `cmd:"" group:"Records" help:"Save a value from a file or standard input."`
-	Get    getCommand    `cmd:"" group:"Records" help:"Write a value to standard output, byte for byte."`
-	Update updateCommand `cmd:"" group:"Records" help:"Change a value with a program, without losing the write of another device."`
-	Delete deleteCommand `cmd:"" group:"Records" help:"Replace a record with a tombstone."`
-	Revoke revokeCommand `cmd:"" group:"Records" help:"Delete a record permanently, so that a thief of the key cannot write it."`
-	Watch  watchCommand  `cmd:"" group:"Records" help:"Print records and then each new version."`
-	Blob   blobCommand   `cmd:"" group:"Records" help:"Save and read immutable values by their hash."`
-	Large  largeCommand  `cmd:"" group:"Records" help:"Save and read immutable values of up to 1 MiB." set:"default_timeout=10m"`
-	Inbox  inboxCommand  `cmd:"" group:"Records" help:"Receive entries from any sender."`
+	Keygen  keygenCommand  `cmd:"" group:"Records" help:"Create an owner key and print the owner id."`
+	Put     putCommand     `cmd:"" group:"Records" help:"Save a value from a file or standard input."`
+	Get     getCommand     `cmd:"" group:"Records" help:"Write a value to standard output, byte for byte."`
+	Update  updateCommand  `cmd:"" group:"Records" help:"Change a value with a program, without losing the write of another device."`
+	Delete  deleteCommand  `cmd:"" group:"Records" help:"Replace a record with a tombstone."`
+	Revoke  revokeCommand  `cmd:"" group:"Records" help:"Delete a record permanently, so that a thief of the key cannot write it."`
+	Watch   watchCommand   `cmd:"" group:"Records" help:"Print records and then each new version."`
+	Blob    blobCommand    `cmd:"" group:"Records" help:"Save and read immutable values by their hash."`
+	Large   largeCommand   `cmd:"" group:"Records" help:"Save and read immutable values of up to 1 MiB." set:"default_timeout=10m"`
+	Account accountCommand `cmd:"" group:"Records" help:"Let several devices write, and revoke a lost one."`
+	Inbox   inboxCommand   `cmd:"" group:"Records" help:"Receive entries from any sender."`
 
 	Peer       peerCommand       `cmd:"" group:"Daemons" help:"Run a peer and its local HTTP API."`
 	Supervisor supervisorCommand `cmd:"" group:"Daemons" help:"Run the supervisor and its status page."`

@@ -20,6 +20,7 @@ const sequenceVariable = "POLLEN_CURRENT_SEQUENCE"
 
 type updateCommand struct {
 	writeFlags
+	accountFlag
 
 	ExpiresIn  time.Duration `help:"Lifetime of the new value, such as 90s or 24h (default: unlimited)."`
 	Idempotent bool          `help:"Continue after an unknown outcome, which may apply the change twice." env:"-"`
@@ -55,7 +56,7 @@ func (c *updateCommand) Run(ctx context.Context) error {
 	}
 	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
 		change := func(current *pollen.Record) ([]byte, error) { return c.runProgram(ctx, current) }
-		return client.Update(ctx, key, string(c.Name), change, options...)
+		return client.Update(ctx, key, string(c.Name), change, c.addAccount(options...)...)
 	})
 }
 

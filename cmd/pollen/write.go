@@ -121,6 +121,7 @@ func readValue(ctx context.Context, path string, maxSize int) (value []byte, err
 
 type putCommand struct {
 	writeFlags
+	accountFlag
 	preconditionFlags
 	hashFileFlag
 
@@ -139,13 +140,14 @@ func (c *putCommand) Run(ctx context.Context) error {
 	}
 	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
 		return c.saveHash(func() (*pollen.Record, error) {
-			return client.Put(ctx, key, string(c.Name), value, append(c.listOptions(), pollen.WithLifetime(c.ExpiresIn))...)
+			return client.Put(ctx, key, string(c.Name), value, c.addAccount(append(c.listOptions(), pollen.WithLifetime(c.ExpiresIn))...)...)
 		})
 	})
 }
 
 type deleteCommand struct {
 	writeFlags
+	accountFlag
 	preconditionFlags
 
 	Name recordName `arg:"" help:"The name of the record."`
@@ -153,7 +155,7 @@ type deleteCommand struct {
 
 func (c *deleteCommand) Run(ctx context.Context) error {
 	return c.saveRecord(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (*pollen.Record, error) {
-		return client.Delete(ctx, key, string(c.Name), c.listOptions()...)
+		return client.Delete(ctx, key, string(c.Name), c.addAccount(c.listOptions()...)...)
 	})
 }
 

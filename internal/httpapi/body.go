@@ -61,6 +61,15 @@ func ReadJSON(r *http.Request, limit int, target any) error {
 	return decodeJSON(body, target)
 }
 
+// readOptionalJSON is ReadJSON, but leaves target unchanged if the body is empty.
+func readOptionalJSON(r *http.Request, limit int, target any) error {
+	body, err := readBody(r, limit)
+	if err != nil || len(body) == 0 {
+		return err
+	}
+	return decodeJSON(body, target)
+}
+
 func decodeJSON(body []byte, target any) error {
 	// The decoder would substitute U+FFFD, and so name another record.
 	if !utf8.Valid(body) || hasUnpairedSurrogate(body) {

@@ -10,17 +10,11 @@ const maxLimitsSize = 1 << 10
 
 func (a *peerAPI) createInbox(w http.ResponseWriter, r *http.Request) error {
 	var limits pollen.InboxLimits
-	body, err := readBody(r, maxLimitsSize)
-	if err == nil && len(body) > 0 {
-		err = decodeJSON(body, &limits)
-	}
+	err := readOptionalJSON(r, maxLimitsSize, &limits)
 	if err == nil {
 		err = a.client.CreateInbox(r.Context(), a.key, r.PathValue("name"), limits)
 	}
-	if err != nil {
-		return err
-	}
-	return WriteJSON(w, map[string]any{"address": pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}})
+	return writeResult(w, map[string]any{"address": pollen.Address{Owner: a.key.Owner(), Name: r.PathValue("name")}}, err)
 }
 
 func (a *peerAPI) issueTicket(w http.ResponseWriter, r *http.Request) error {
@@ -48,10 +42,7 @@ func (a *peerAPI) appendEntry(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	id, err := a.client.AppendEntry(r.Context(), a.key, address, value, ticket)
-	if err != nil {
-		return err
-	}
-	return WriteJSON(w, map[string]any{"id": id})
+	return writeResult(w, map[string]any{"id": id}, err)
 }
 
 func (a *peerAPI) listEntries(w http.ResponseWriter, r *http.Request) error {
@@ -60,10 +51,7 @@ func (a *peerAPI) listEntries(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	entries, err := a.client.ListEntries(r.Context(), address)
-	if err != nil {
-		return err
-	}
-	return WriteJSON(w, map[string]any{"entries": entries})
+	return writeResult(w, map[string]any{"entries": entries}, err)
 }
 
 func (a *peerAPI) acknowledgeEntries(w http.ResponseWriter, r *http.Request) error {
@@ -78,11 +66,7 @@ func (a *peerAPI) acknowledgeEntries(w http.ResponseWriter, r *http.Request) err
 			return err
 		}
 	}
-	err := a.client.AcknowledgeEntries(r.Context(), a.key, r.PathValue("name"), ids...)
-	if err != nil {
-		return err
-	}
-	return WriteJSON(w, struct{}{})
+	return writeResult(w, struct{}{}, a.client.AcknowledgeEntries(r.Context(), a.key, r.PathValue("name"), ids...))
 }
 
 func (a *peerAPI) watchInbox(w http.ResponseWriter, r *http.Request) error {

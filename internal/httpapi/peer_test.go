@@ -50,6 +50,7 @@ func TestPeerAPI(t *testing.T) {
 	t.Run("expiring blobs", a.testExpiringBlobs)
 	t.Run("revocation", a.testRevocation)
 	t.Run("inboxes", a.testInboxes)
+	t.Run("accounts", a.testAccounts)
 	t.Run("batch", a.testBatch)
 	t.Run("watch", a.testWatch)
 	t.Run("monitoring", a.testMonitoring)

@@ -45,7 +45,9 @@ var problemCauses = []struct {
 	{pollen.ErrValueTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{pollen.ErrInvalid, http.StatusBadRequest, "invalid"},
 	{pollen.ErrSuperseded, http.StatusConflict, "superseded"},
+	{pollen.ErrRevoked, http.StatusConflict, "revoked"},
 	{pollen.ErrQuota, http.StatusTooManyRequests, "quota"},
+	{pollen.ErrSignerRevoked, http.StatusConflict, "signer_revoked"},
 	{pollen.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
 	{pollen.ErrClosed, http.StatusServiceUnavailable, "unavailable"},
 	{context.Canceled, http.StatusServiceUnavailable, "unavailable"},
@@ -61,6 +63,9 @@ func convertToProblem(err error) *ProblemError {
 			problem := NewProblem(cause.status, cause.code, "%v", err)
 			if errors.Is(err, pollen.ErrRevoked) {
 				problem.Code = "revoked"
+			}
+			if errors.Is(err, pollen.ErrUnavailable) && problem.Code == "signer_revoked" {
+				problem = NewProblem(http.StatusServiceUnavailable, problem.Code, "%v", err)
 			}
 			problem.OutcomeUnknown = errors.Is(err, pollen.ErrOutcomeUnknown)
 			return problem

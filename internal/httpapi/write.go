@@ -40,12 +40,16 @@ func runWrite(w http.ResponseWriter, r *http.Request, options []pollen.WriteOpti
 }
 
 // writeRecord answers a request in which start writes a named record.
-func writeRecord(w http.ResponseWriter, r *http.Request, start writeStarter) error {
+func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, start writeStarter) error {
 	precondition, err := parsePrecondition(r)
 	if err != nil {
 		return err
 	}
-	saved, err := runWrite(w, r, precondition, start)
+	account, err := a.parseAccountOptions(r)
+	if err != nil {
+		return err
+	}
+	saved, err := runWrite(w, r, append(precondition, account...), start)
 	if err != nil {
 		return err
 	}
@@ -66,19 +70,19 @@ func (a *peerAPI) putOwnRecord(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
+	return a.writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
 		return a.client.StartPut(ctx, a.key, r.PathValue("name"), value, append(options, expiry)...)
 	})
 }
 
 func (a *peerAPI) deleteOwnRecord(w http.ResponseWriter, r *http.Request) error {
-	return writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
+	return a.writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
 		return a.client.StartDelete(ctx, a.key, r.PathValue("name"), options...)
 	})
 }
 
 func (a *peerAPI) revokeOwnRecord(w http.ResponseWriter, r *http.Request) error {
-	return writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
+	return a.writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
 		return a.client.StartRevoke(ctx, a.key, r.PathValue("name"), options...)
 	})
 }
@@ -101,7 +105,7 @@ func (a *peerAPI) putSignedRecord(w http.ResponseWriter, r *http.Request) error 
 	if signed.Address() != address {
 		return newBadRequest("the record is signed for %s, but the path names %s", signed.Address(), address)
 	}
-	return writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
+	return a.writeRecord(w, r, func(ctx context.Context, options ...pollen.WriteOption) *pollen.PendingWrite {
 		if ifNewer == "fail" {
 			options = append(options, pollen.FailIfNewer())
 		}

@@ -8,7 +8,6 @@ package inbox
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,9 +19,6 @@ import (
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
 )
-
-// ErrNotFound says that the owner has not created the inbox.
-var ErrNotFound = errors.New("not found")
 
 // Client runs the operations on inboxes.
 type Client struct {
@@ -60,7 +56,7 @@ func (o *operation) getRemainingTime() time.Duration {
 	return max(o.deadline-o.Env.Now(), time.Nanosecond)
 }
 
-// list passes the listing to onDone also with ErrNotFound and lookup.ErrReopened.
+// list passes the listing to onDone also with lookup.ErrNotFound and lookup.ErrReopened.
 func (o *operation) list(minControl uint64, onDone func(*quorum.Listing, error)) {
 	options := lookup.ListOptions{Timeout: o.getRemainingTime(), MinControl: minControl}
 	o.cancelStep = o.Lookup.List(o.getKey(), options, func(listing *quorum.Listing, err error) {
@@ -75,7 +71,7 @@ func checkExistence(listing *quorum.Listing, err error) error {
 	return err
 }
 
-var errNoInbox = fmt.Errorf("%w: the owner has not created this inbox", ErrNotFound)
+var errNoInbox = fmt.Errorf("%w: the owner has not created this inbox", lookup.ErrNotFound)
 
 func (o *operation) write(control *record.Record, records []*record.Record, onDone func(error)) {
 	o.cancelStep = o.Lookup.WriteInbox(control, records, o.getRemainingTime(), onDone)

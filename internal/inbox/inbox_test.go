@@ -161,9 +161,9 @@ func TestMissingInboxIsNotFound(t *testing.T) {
 	f := startFixture(t, 4, testLimits)
 	f.replaceRecords(f.members, nil)
 	_, err := f.tryAppend(f.addClient(), nil, "")
-	require.ErrorIs(t, err, inbox.ErrNotFound)
+	require.ErrorIs(t, err, lookup.ErrNotFound)
 	_, err = f.tryList(f.addClient())
-	require.ErrorIs(t, err, inbox.ErrNotFound)
+	require.ErrorIs(t, err, lookup.ErrNotFound)
 }
 
 func TestRepeatedOperationsTakeOneRoundTrip(t *testing.T) {

@@ -52,7 +52,7 @@ func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
 	}
 	o.list(0, func(listing *quorum.Listing, err error) {
 		switch {
-		case errors.Is(err, ErrNotFound) || errors.Is(err, lookup.ErrReopened):
+		case errors.Is(err, lookup.ErrNotFound) || errors.Is(err, lookup.ErrReopened):
 			eraFloor, _ := record.SplitInboxSequence(uint64(listing.Era) << record.EraShift)
 			o.write(o.signControl(eraFloor+1, limits), nil, repeat)
 		case err != nil:

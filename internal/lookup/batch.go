@@ -12,7 +12,7 @@ import (
 )
 
 // recordOverhead bounds the encoded size of a record without its name and value. A promise has promiseOverhead more.
-const recordOverhead, promiseOverhead = 128, 64
+const recordOverhead, promiseOverhead, certificateSize = 128, 64, 129
 
 // batch prepares and sends records of a writeJob. It splits until they lie in one range and fit into one query.
 type batch struct {
@@ -52,7 +52,11 @@ func (b *batch) cancel() {
 
 // estimateSize bounds the encodings of r and of its promise.
 func estimateSize(r *record.Record) int {
-	return recordOverhead + len(r.Name) + max(len(r.Value), promiseOverhead)
+	size := recordOverhead + len(r.Name) + max(len(r.Value), promiseOverhead)
+	if r.Certificate != nil {
+		size += certificateSize
+	}
+	return size
 }
 
 // countFitting returns how many leading records lie in prefix and fit into one query, and their size.

@@ -41,6 +41,7 @@ type conflictState struct {
 // readBase starts an attempt. It tests the condition first, so that a write whose condition fails leaves no fence.
 func (w *keyWrite) readBase() {
 	c, isFinal := w.client, w.last.draft.IsFinal()
+	options := GetOptions{Timeout: c.getRemainingTime(w.deadline), IsInAccount: w.last.draft.IsSignedByDevice()}
 	var base GetResult
 	var highest *record.Record
 	pendingCount := 2
@@ -54,7 +55,7 @@ func (w *keyWrite) readBase() {
 		}
 	}
 	w.conflicts.startedAt = c.env.Now()
-	cancelRead := c.Get(w.queue.key, GetOptions{Timeout: c.getRemainingTime(w.deadline)}, func(found GetResult) {
+	cancelRead := c.Get(w.queue.key, options, func(found GetResult) {
 		if base = found; found.Err == nil {
 			found.Err = w.last.options.Condition(base)
 		}
@@ -126,8 +127,8 @@ func (w *keyWrite) handleFence(result roundResult) {
 		w.readBase()
 	case newer == nil:
 		w.send()
-	case newer.ExpiresAt != 0 && result.time.time.IsZero():
-		// The condition needs to know whether the newer base has expired.
+	case newer.ExpiresAt != 0 && result.time.time.IsZero() || newer.IsSignedByDevice():
+		// The condition needs to know whether the newer base has expired, or its device is revoked.
 		w.backOff()
 	default:
 		isExpired := newer.ExpiresAt != 0 && !isLiveAt(newer, result.time.median.Time)

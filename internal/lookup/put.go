@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,11 +32,16 @@ type putQueue struct {
 	// waiting holds the puts that follow those of running, oldest first.
 	waiting []*put
 	running *keyWrite
+	// generation is that of the certificate of running, or zero outside an account. reviewed is the latest write that
+	// has read the control record after a refusal.
+	generation uint64
+	reviewed   *keyWrite
 }
 
 // Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved record, which a
 // concurrent write may have replaced already. Puts of one key through one client take effect in the order of the calls.
 // Consecutive waiting ones without a condition become one write of the last, and the others get records that are never sent.
+// If the Owner of draft is an account, owner is one of its devices.
 func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOptions, onDone func(*record.Record, error)) env.Cancel {
 	draft.Sequence = 1
 	if draft.Kind == record.KindRevocation {
@@ -43,7 +49,15 @@ func (c *Client) Put(owner *identity.Key, draft record.Record, options WriteOpti
 	}
 	options.RequiresLive = options.RequiresLive || options.Lifetime > 0
 	// An invalid draft fails at once, even without a route.
-	if err := draft.Prepare(owner.ID()); err != nil {
+	account := draft.Owner
+	err := draft.Prepare(owner.ID())
+	if record.IsAccount(account) {
+		draft.Owner = account
+		if draft.IsFinal() {
+			err = fmt.Errorf("%w: a device signs no blob and no revocation for its account", record.ErrInvalid)
+		}
+	}
+	if err != nil {
 		return c.env.After(0, func() { onDone(nil, err) })
 	}
 	return c.enqueuePut(&put{owner: owner, draft: draft, options: options, onDone: onDone})
@@ -86,11 +100,17 @@ func (q *putQueue) startNext() {
 		return
 	}
 	count := 1
-	for count < min(len(q.waiting), maxCoalescedPuts) && q.waiting[count-1].mayCoalesce() && q.waiting[count].mayCoalesce() {
+	for count < min(len(q.waiting), maxCoalescedPuts) && q.waiting[count-1].mayCoalesce() && q.waiting[count].mayCoalesce() &&
+		q.waiting[count].owner.ID() == q.waiting[0].owner.ID() {
 		count++
 	}
 	q.running, q.waiting = newKeyWrite(q, slices.Clone(q.waiting[:count])), q.waiting[count:]
-	q.running.start()
+	if q.running.last.isInAccount() {
+		q.startInAccount()
+	} else {
+		q.generation = 0
+		q.running.start()
+	}
 }
 
 // withdraw removes p without a result. The write of other puts goes on if the record of p is sent, and else starts again.
@@ -125,6 +145,9 @@ func (q *putQueue) failLast(err error) {
 // finishWrite passes the result of the running write to its puts. After a failure the earlier puts do not start again,
 // because they would then replace the later one.
 func (q *putQueue) finishWrite(err error) {
+	if q.reviewCertificate(err) {
+		return
+	}
 	w := q.running
 	q.endWrite(err == nil)
 	for index, p := range w.puts {

@@ -22,6 +22,8 @@ const (
 	// clockShift converts Unix milliseconds to a sequence number.
 	clockShift   = 8
 	maxEraOffset = 1<<record.EraShift - 1
+	// A generation of an account has fewer sequences, so its clock counts 64 for each second since 2020.
+	accountClockStart, accountClockShift = 1577836800, 6
 	// maxClockSequence leaves half of an era for steps, however wrong the clock is.
 	maxClockSequence = 1 << (record.EraShift - 1)
 	// Unconditional puts use multiples of sequenceUnit. The puts that one of them replaces get the numbers just below, and
@@ -58,15 +60,14 @@ func (c *Client) chooseSequence(key keyspace.Key, known, extraStep uint64, mayCo
 	if known == record.RevocationSequence || minVersion.IsRevocation() {
 		return 0, errWriteRevoked
 	}
-	era := known >> record.EraShift
-	if route := c.router.FindRoute(key); route != nil {
-		era = max(era, uint64(route.Config.Era))
+	space := c.findSequenceSpace(key, known)
+	if known > space.last {
+		return 0, fmt.Errorf("%w: sequence %d is of a later generation than the certificate of the device", ErrSuperseded, known)
 	}
-	clock := min(uint64(max(c.env.WallTime().UnixMilli(), 0)), maxClockSequence>>clockShift) << clockShift
-	base := max(known, era<<record.EraShift+clock)
+	base := max(known, space.first+space.clock)
 	own, _ := c.ownSequences.Get(key)
 	for _, sequence := range []uint64{own, minVersion.Sequence} {
-		if sequence>>record.EraShift == era {
+		if sequence <= space.last {
 			base = max(base, sequence)
 		}
 	}
@@ -75,12 +76,31 @@ func (c *Client) chooseSequence(key keyspace.Key, known, extraStep uint64, mayCo
 		step += 1 + c.env.Random().Uint64N(sequenceUnit-maxCoalescedPuts-1)
 	}
 	// At the end of an era, only a prepare tells a put whether the name is revoked.
-	step = min(step, min(base|maxEraOffset, record.RevocationSequence-1)-base)
+	step = min(step, min(space.last, record.RevocationSequence-1)-base)
 	if step == 0 && (base == known || !mayCoalesce) {
-		return 0, fmt.Errorf("%w: sequence %d is the last of its era", ErrSuperseded, base)
+		return 0, fmt.Errorf("%w: sequence %d is the last of its era or generation", ErrSuperseded, base)
 	}
 	c.ownSequences.Add(key, base+step)
 	return base + step, nil
+}
+
+// sequenceSpace is the range of sequences that a write may use. clock is the offset that stands for the current time.
+type sequenceSpace struct{ first, last, clock uint64 }
+
+// findSequenceSpace returns the generation of the running write of key if that is in an account, and else the latest era.
+func (c *Client) findSequenceSpace(key keyspace.Key, known uint64) sequenceSpace {
+	now := c.env.WallTime()
+	if q := c.puts[key]; q != nil && q.generation != 0 {
+		clock := min(uint64(max(now.Unix()-accountClockStart, 0))<<accountClockShift, 1<<(record.GenerationShift-1))
+		first := q.generation << record.GenerationShift
+		return sequenceSpace{first, first | (1<<record.GenerationShift - 1), clock}
+	}
+	era := known >> record.EraShift
+	if route := c.router.FindRoute(key); route != nil {
+		era = max(era, uint64(route.Config.Era))
+	}
+	first := era << record.EraShift
+	return sequenceSpace{first, first | maxEraOffset, min(uint64(max(now.UnixMilli(), 0)), maxClockSequence>>clockShift) << clockShift}
 }
 
 // buildPromise returns the promise or fence of signed, which is valid and not final.

@@ -56,6 +56,9 @@ func (r *Record) BuildPromise(networkID [32]byte, role Role, salt uint64) (*Reco
 // addSignature adds the signature of a record, or the proof of a promise, to batch.
 func (r *Record) addSignature(batch *identity.Batch, networkID [32]byte) {
 	message := r.buildSignedMessage(networkID)
+	if e := r.Certificate; r.IsSignedByDevice() {
+		batch.Add(e.Root, buildCertificateMessage(networkID, e.Device, r.GetGeneration()), e.Signature)
+	}
 	if r.Kind == KindEntry {
 		r.addEnvelopeSignatures(batch, networkID)
 	}

@@ -82,6 +82,8 @@ type Record struct {
 	Signature identity.Signature
 	// SignaturePoint is set in a promise. With Signature, it is an identity.Proof of the owner's signature.
 	SignaturePoint [32]byte
+	// Certificate is set exactly if Owner is an account.
+	Certificate *Certificate
 }
 
 // Version orders the records of one key. The zero Version stands for an absent key.
@@ -117,6 +119,9 @@ func (v *Version) Code(c *wire.Codec) {
 
 // DeriveKey returns the key of a named record.
 func DeriveKey(owner identity.ID, name string) keyspace.Key {
+	if IsAccount(owner) {
+		return deriveAccountKey(owner, name)
+	}
 	return sha256.Sum256(append(owner[:], name...))
 }
 
@@ -142,7 +147,7 @@ func ValidateName(name string) error {
 
 // Prepare sets ValueHash of a draft, and checks its fields. It sets Owner to signer, unless another key signs such records.
 func (r *Record) Prepare(signer identity.ID) error {
-	if !r.IsInInbox() {
+	if !r.IsInInbox() && r.Certificate == nil {
 		r.Owner = signer
 	}
 	r.ValueHash = sha256.Sum256(r.Value)
@@ -154,6 +159,9 @@ func (r *Record) GetSigner() identity.ID {
 	_, state := SplitInboxSequence(r.Sequence)
 	if r.Kind == KindEntry && state == StateAppended {
 		return r.DecodeEnvelope().Sender
+	}
+	if r.Certificate != nil {
+		return r.Certificate.Device
 	}
 	return r.Owner
 }
@@ -219,10 +227,12 @@ func (r *Record) validateFields() error {
 		return fmt.Errorf("%w: value does not match its hash", ErrInvalid)
 	case r.IsDeletion() && (len(r.Value) > 0 || r.ExpiresAt != 0):
 		return fmt.Errorf("%w: a revocation or a tombstone has no value and no expiry", ErrInvalid)
-	case r.IsInInbox():
-		return r.validateInboxFields()
 	case r.IsObsoleteBallot():
 		return fmt.Errorf("%w: expiry 1 is reserved for names that start with %q", ErrInvalid, ballotPrefix)
+	case r.Certificate != nil || IsAccount(r.Owner):
+		return r.validateAccountFields()
+	case r.IsInInbox():
+		return r.validateInboxFields()
 	case r.Kind != KindBlob:
 		return ValidateName(r.Name)
 	case r.Name != "" || r.Sequence != 1:
@@ -233,6 +243,9 @@ func (r *Record) validateFields() error {
 
 func (r *Record) appendHeader(buffer []byte) []byte {
 	buffer = append(append(buffer, formatVersion, byte(r.Kind)), r.Owner[:]...)
+	if r.Certificate != nil {
+		buffer = append(buffer, r.Certificate.Device[:]...)
+	}
 	buffer = binary.BigEndian.AppendUint64(buffer, r.Sequence)
 	buffer = binary.BigEndian.AppendUint64(buffer, r.ExpiresAt)
 	return append(append(buffer, r.ValueHash[:]...), r.Name...)
@@ -301,6 +314,9 @@ func (r *Record) Code(c *wire.Codec) {
 	c.Version(formatVersion, "unsupported record format version")
 	wire.Uint(c, &r.Kind)
 	r.Owner.Code(c)
+	if IsAccount(r.Owner) {
+		wire.Optional(c, &r.Certificate)
+	}
 	c.String(&r.Name, MaxNameSize)
 	wire.Uint(c, &r.Sequence)
 	wire.Uint(c, &r.ExpiresAt)

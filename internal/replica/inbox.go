@@ -19,6 +19,9 @@ func (v *Replica) checkCollections(records []*record.Record) message.VoteStatus 
 // checkCollection returns VoteSaved if the control record allows r. A writer puts its own control record first in records.
 // The check applies to a stored record too: a transfer may have supplied that after the control record had excluded it.
 func (v *Replica) checkCollection(r *record.Record, records []*record.Record) message.VoteStatus {
+	if r.IsSignedByDevice() {
+		return v.checkDeviceRecord(r)
+	}
 	if r.Kind != record.KindEntry && r.Kind != record.KindAcknowledgement {
 		return message.VoteSaved
 	}

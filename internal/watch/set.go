@@ -105,8 +105,15 @@ func NewSet(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Rout
 	}
 }
 
-// Count returns the number of calls to Add that are not cancelled.
+// Count returns the number of calls to Add that are not cancelled, except those for the control record of an account.
 func (s *Set) Count() int { return s.listenerCount }
+
+func countKey(key keyspace.Key) int {
+	if record.IsControlKey(key) {
+		return 0
+	}
+	return 1
+}
 
 // Add passes the state of key and its changes to onChange. hasEnded, which may be nil, is for RemoveEnded.
 func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result)) env.Cancel {
@@ -118,7 +125,7 @@ func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result))
 		w = &watch{set: s, key: key, verifiedAt: s.env.Now()}
 		s.watches, s.byKey[key] = append(s.watches, w), w
 	}
-	s.listenerCount++
+	s.listenerCount += countKey(key)
 	w.listeners = append(w.listeners, added)
 	w.schedulePoll(0)
 	return func() { s.removeListener(w, added) }
@@ -140,7 +147,7 @@ func (s *Set) removeListener(w *watch, removed *listener) {
 	if index < 0 {
 		return
 	}
-	s.listenerCount--
+	s.listenerCount -= countKey(w.key)
 	if w.listeners = slices.Delete(w.listeners, index, index+1); len(w.listeners) > 0 {
 		return
 	}

@@ -51,13 +51,24 @@ export interface SignOptions extends RequestOptions {
   key?: OwnerKey;
 }
 
-export interface DeleteOptions extends SignOptions, Precondition {}
+export interface AccountOptions {
+  /** Writes the name of this account, of which the peer's owner is a device. */
+  account?: string;
+}
 
-export interface PutOptions extends SignOptions, Precondition, Expiry {}
+export interface DeleteOptions extends SignOptions, AccountOptions, Precondition {}
+
+export interface PutOptions extends DeleteOptions, Expiry {}
+
+export interface Account {
+  /** Takes the place of an owner in the addresses of the account. */
+  account: string;
+  devices: string[];
+}
 
 export interface BlobOptions extends SignOptions, Expiry {}
 
-export interface UpdateOptions extends SignOptions, Expiry {
+export interface UpdateOptions extends SignOptions, AccountOptions, Expiry {
   /** Declares that the change does no harm if it is applied twice, so that update continues after an unknown outcome. */
   idempotent?: boolean;
 }
@@ -191,12 +202,12 @@ export class PollenClient {
    */
   async update(name: string, change: Change, options: UpdateOptions = {}): Promise<Receipt> {
     rejectPrecondition("update", options);
-    const { key, idempotent = false } = options;
-    const address = this.#normalizeAddress(`${key?.owner ?? this.owner}/${name}`);
+    const { key, account, idempotent = false } = options;
+    const address = this.#normalizeAddress(`${account ?? key?.owner ?? this.owner}/${name}`);
     const [expiry, deadline] = [encodeExpiry(options), new Deadline(options)];
     const read = async () => extractValue((await this.#lookUp([address], deadline))[0]);
     const write = (value: Buffer, precondition: Precondition) =>
-      this.#writer.saveNamed({ kind: "value", name, value, key, expiry, headers: encodePrecondition(precondition) }, deadline);
+      this.#writer.saveNamed({ kind: "value", name, value, key, account, expiry, headers: encodePrecondition(precondition) }, deadline);
     return this.#writeQueue.enqueue(address, deadline, { send: () => runUpdate({ read, change, write }, idempotent, deadline) });
   }
 
@@ -327,6 +338,37 @@ export class PollenClient {
     return streamInbox(this.#connection, `/v1/inbox-events/${this.#encodeAddress(address)}`, signal);
   }
 
+  /** Saves the account whose root key is the peer's. An existing one gains devices. */
+  async createAccount(devices: string[] = [], options: RequestOptions = {}): Promise<Account> {
+    return this.#callAsOwner({ method: "PUT", path: "/v1/accounts/self", body: JSON.stringify({ devices }) }, options);
+  }
+
+  /** Lets the key of device write with the option account. It is safe to repeat. */
+  async addDevice(device: string, options: RequestOptions = {}): Promise<Account> {
+    return this.#callAsOwner({ method: "PUT", path: `/v1/accounts/self/devices/${encodeURIComponent(device)}` }, options);
+  }
+
+  /** Revokes device. The names that it has written last are "signer_revoked" until another device writes them. */
+  async revokeDevice(device: string, options: RequestOptions = {}): Promise<Account> {
+    return this.#callAsOwner({ method: "DELETE", path: `/v1/accounts/self/devices/${encodeURIComponent(device)}` }, options);
+  }
+
+  /** Deletes the account whose root key is the peer's, and all its names, permanently. */
+  async deleteAccount(options: RequestOptions = {}): Promise<void> {
+    await this.#callAsOwner({ method: "DELETE", path: "/v1/accounts/self" }, options);
+  }
+
+  async getAccount(account: string, options?: RequestOptions): Promise<Account> {
+    return this.#connection.callJson({ method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}` }, new Deadline(options));
+  }
+
+  /** Returns one result for each name of account that is not deleted or expired. */
+  async listRecords(account: string, options?: RequestOptions): Promise<Result[]> {
+    const request: ApiRequest = { method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}/records` };
+    const { results } = await this.#connection.callJson<{ results: ResultJson[] }>(request, new Deadline(options));
+    return results.map((json) => this.#verifyResult(json.address, json));
+  }
+
   /** Makes a request that only the peer's key can sign. */
   async #callAsOwner<Body>(request: ApiRequest, options: SignOptions): Promise<Body> {
     if (options.key) throw new PollenError("invalid", "this call has no option key: start the peer with that key instead");
@@ -359,8 +401,10 @@ export class PollenClient {
   }
 
   #enqueueWrite(draft: Write, options: DeleteOptions): Promise<Receipt> {
-    const write = { ...draft, key: options.key, headers: encodePrecondition(options) };
-    const header = { ...draft, owner: options.key?.owner ?? this.owner, expiresAt: Number(draft.expiry?.expires_at ?? 0) };
+    const { key, account } = options;
+    const write = { ...draft, key, account, headers: encodePrecondition(options) };
+    const signer = account ? { owner: account.toLowerCase(), certificate: { device: this.owner } } : { owner: key?.owner ?? this.owner };
+    const header = { ...draft, ...signer, expiresAt: Number(draft.expiry?.expires_at ?? 0) };
     // The peer never sees a write that a later one replaces, and so cannot refuse it.
     validateFields({ ...header, kind: "value", sequence: 1n, valueHash: computeHash(draft.value) });
     const isReplaceable = !write.headers && draft.kind !== "revocation";
@@ -432,7 +476,7 @@ function shareTimeout<Options extends RequestOptions>(options: Options): () => O
 /** Returns the record of result if that has a value, and throws if the read has failed. */
 function extractValue(result: Result): VerifiedRecord | null {
   if (result.outcome === "ok") return result.record;
-  if (result.record || result.outcome === "not_found") return null;
+  if (result.record || result.outcome === "not_found" || result.outcome === "revoked") return null;
   throw new PollenError(result.outcome, result.detail);
 }
 

@@ -7,6 +7,7 @@ export type ErrorCode =
   | "deleted"
   | "revoked"
   | "expired"
+  | "signer_revoked"
   | "superseded"
   | "too_large"
   | "quota"

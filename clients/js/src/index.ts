@@ -1,5 +1,6 @@
 export { PollenClient } from "./client.js";
 export type {
+  Account,
   BlobAddress,
   BlobOptions,
   BlobReadOptions,
@@ -25,11 +26,12 @@ export {
   MAX_VALUE_SIZE,
   REVOCATION_SEQUENCE,
   decodeRecord,
+  deriveAccount,
   encodeRecord,
   hashRecord,
   verifyRecord,
 } from "./record.js";
-export type { Kind, RecordJson, SignedRecord } from "./record.js";
+export type { Certificate, Kind, RecordJson, SignedRecord } from "./record.js";
 export type { Receipt } from "./receipt.js";
 export type { Precondition } from "./precondition.js";
 export type { Result, VerifiedRecord } from "./result.js";

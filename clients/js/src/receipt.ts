@@ -1,6 +1,6 @@
 import type { ApiResponse } from "./connection.js";
 import { PollenError } from "./error.js";
-import { type SignedRecord, computeHash, hashRecord } from "./record.js";
+import { type Header, type SignedRecord, computeHash, hashRecord } from "./record.js";
 
 /** Identifies a saved version. */
 export interface Receipt {
@@ -13,9 +13,9 @@ export interface Receipt {
 
 /** The fields of a written record that the caller knows. The peer chooses the others. */
 export type ExpectedRecord = Pick<SignedRecord, "kind" | "owner" | "name" | "value"> &
-  Partial<Pick<SignedRecord, "sequence" | "expiresAt">>;
+  Partial<Pick<Header, "sequence" | "expiresAt" | "certificate">>;
 
-export function buildReceipt(record: Required<ExpectedRecord>): Receipt {
+export function buildReceipt(record: Omit<Header, "valueHash">): Receipt {
   const { owner, name, sequence, value } = record;
   return { owner: owner.toLowerCase(), name, sequence, hash: hashRecord({ ...record, valueHash: computeHash(value) }) };
 }

@@ -3,7 +3,7 @@ import { createHash, createPublicKey, verify } from "node:crypto";
 import * as ed25519 from "@noble/ed25519";
 
 import { PollenError } from "./error.js";
-import { decodeOwner } from "./owner.js";
+import { decodeOwner, encodeOwner } from "./owner.js";
 
 /** The limits of a record, in bytes. */
 export const MAX_VALUE_SIZE = 4096;
@@ -15,6 +15,10 @@ export const REVOCATION_SEQUENCE = (1n << 64n) - 1n;
 const FORMAT_VERSION = 1;
 const SIGNATURE_SIZE = 64;
 const SIGNATURE_DOMAIN = Buffer.from("pollen record v1\0");
+const ACCOUNT_DOMAIN = Buffer.from("pollen account v1\0");
+const ACCOUNT_PREFIX = Buffer.from("0084ea367a", "hex");
+const CERTIFICATE_DOMAIN = Buffer.from("pollen device certificate v1\0");
+const GENERATION_SHIFT = 38n;
 const MAX_EXPIRES_AT = 253402300799;
 /** In the order of their codes. */
 const KINDS = ["value", "tombstone", "blob", "revocation"] as const;
@@ -36,6 +40,15 @@ export interface SignedRecord {
   /** The SHA-256 of the value, in hexadecimal. */
   valueHash: string;
   signature: Buffer;
+  /** Present exactly if owner is an account. */
+  certificate?: Certificate;
+}
+
+/** Names the device that has signed a record of an account. signature is that of root, in base64. */
+export interface Certificate {
+  root: string;
+  device: string;
+  signature: string;
 }
 
 /** The JSON form of a SignedRecord. */
@@ -48,9 +61,10 @@ export interface RecordJson {
   value: string;
   value_hash: string;
   signature: string;
+  certificate?: Certificate;
 }
 
-export type Header = Omit<SignedRecord, "signature">;
+export type Header = Omit<SignedRecord, "signature" | "certificate"> & { certificate?: Pick<Certificate, "device"> };
 
 /** Returns the SHA-256 of data in hexadecimal. */
 export function computeHash(data: Uint8Array): string {
@@ -119,6 +133,7 @@ function encodeHeader(record: Header): Buffer {
   return Buffer.concat([
     prefix,
     decodeOwner(record.owner),
+    record.certificate ? decodeOwner(record.certificate.device) : Buffer.alloc(0),
     integers,
     decodeHash("valueHash", record.valueHash),
     Buffer.from(record.name),
@@ -135,16 +150,34 @@ export function hashRecord(record: Header): string {
   return computeHash(encodeHeader(record));
 }
 
-/** Throws a PollenError unless record is valid and its owner signed it for this network. */
+/** Returns the id of the account whose root key is that of the owner root. */
+export function deriveAccount(root: string): string {
+  const hash = createHash("sha256").update(ACCOUNT_DOMAIN).update(decodeOwner(root)).digest();
+  return encodeOwner(Buffer.concat([ACCOUNT_PREFIX, hash]).subarray(0, hash.length));
+}
+
+/** Throws a PollenError unless record is valid and its owner signed it for this network, or a device that was once its. */
 export function verifyRecord(networkId: string, record: SignedRecord): void {
   validateFields(record);
+  const { certificate, kind, owner, sequence } = record;
+  if (certificate) {
+    requireValid(
+      deriveAccount(certificate.root) === owner.toLowerCase() && (kind === "value" || kind === "tombstone"),
+      `the certificate does not allow a ${kind} of ${owner}`,
+    );
+    const generation = Buffer.alloc(8);
+    generation.writeBigUInt64BE(sequence >> GENERATION_SHIFT);
+    const message = [CERTIFICATE_DOMAIN, decodeHash("network id", networkId), decodeOwner(certificate.device), generation];
+    verifySignature(certificate.root, Buffer.concat(message), Buffer.from(certificate.signature, "base64"));
+  }
+  verifySignature(certificate?.device ?? owner, buildSignedMessage(networkId, record), record.signature);
+}
+
+function verifySignature(signer: string, message: Buffer, signature: Buffer): void {
+  requireValid(isSignatureValid(decodeOwner(signer), message, signature), `signature does not match owner ${signer} in this network`);
   requireValid(
-    isSignatureValid(decodeOwner(record.owner), buildSignedMessage(networkId, record), record.signature),
-    `signature does not match owner ${record.owner} in this network`,
-  );
-  requireValid(
-    !ed25519.Point.fromBytes(decodeOwner(record.owner), true).isSmallOrder(),
-    `owner ${record.owner} has small order, so anyone can sign for it`,
+    !ed25519.Point.fromBytes(decodeOwner(signer), true).isSmallOrder(),
+    `owner ${signer} has small order, so anyone can sign for it`,
   );
 }
 
@@ -166,6 +199,7 @@ export function encodeRecord({ kind, owner, name, ...record }: SignedRecord): Re
     value: record.value.toString("base64"),
     value_hash: record.valueHash,
     signature: record.signature.toString("base64"),
+    ...(record.certificate && { certificate: record.certificate }),
   };
 }
 
@@ -180,5 +214,6 @@ export function decodeRecord({ kind, owner, name, ...json }: RecordJson): Signed
     value: Buffer.from(json.value, "base64"),
     valueHash: json.value_hash,
     signature: Buffer.from(json.signature, "base64"),
+    ...(json.certificate && { certificate: json.certificate }),
   };
 }

@@ -19,6 +19,8 @@ export interface Expiry {
 export interface Write extends Pick<SignedRecord, "kind" | "name" | "value"> {
   /** Without it, the peer signs. */
   key?: OwnerKey;
+  /** The account of which the peer's key is a device. */
+  account?: string;
   /** The result of encodeExpiry. */
   expiry?: ApiRequest["query"];
   /** The result of encodePrecondition. */
@@ -38,7 +40,10 @@ export class Writer {
   }
 
   /** Saves a value, a tombstone or a revocation. */
-  async saveNamed({ key, expiry, headers, ...draft }: Write, deadline: Deadline): Promise<Receipt> {
+  async saveNamed({ key, account, expiry, headers, ...draft }: Write, deadline: Deadline): Promise<Receipt> {
+    if (account !== undefined && (key || draft.kind === "revocation")) {
+      throw new PollenError("invalid", "with the option account, the peer's key signs, and only values and tombstones");
+    }
     const path = encodePath("self", draft.name);
     if (draft.kind === "revocation") {
       const revocation = { ...draft, sequence: REVOCATION_SEQUENCE, expiresAt: 0 };
@@ -49,6 +54,11 @@ export class Writer {
     const expiresAt = lifetime ? undefined : Number(expiry?.expires_at ?? 0);
     if (!key) {
       const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
+      if (account !== undefined) {
+        const [device, path] = [this.#peerOwner, `/v1/accounts/${encodeURIComponent(account)}/records/${encodeURIComponent(draft.name)}`];
+        const request = { method, path, query: expiry, headers, body: draft.value, owner: device } as const;
+        return this.#save(request, { ...draft, expiresAt, owner: account, certificate: { device } }, deadline);
+      }
       return this.#saveOwn({ method, path: `/v1/records/${path}`, query: expiry, headers }, { ...draft, expiresAt }, deadline);
     }
     const query = { if_newer: "succeed", if_expired: lifetime ? "fail" : "succeed" };

@@ -11,7 +11,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { OwnerKey, PollenClient, encodeRecord, hashRecord } from "../dist/index.js";
+import { OwnerKey, PollenClient, deriveAccount, encodeRecord, hashRecord } from "../dist/index.js";
 
 const binDirectory = process.env.POLLEN_BIN_DIRECTORY ?? fileURLToPath(new URL("../../../bin", import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "pollen-js-"));
@@ -52,6 +52,27 @@ test("appends, lists, watches and acknowledges entries", async () => {
   const unknownIds = Array.from({ length: 300 }, () => randomBytes(16).toString("hex"));
   await reader.acknowledgeEntries(name, [entry.id, ...unknownIds, id]);
   assert.deepEqual(await writer.listEntries(address), []);
+});
+
+test("writes in an account until the device is revoked", async () => {
+  const { account } = await reader.createAccount([writer.owner]);
+  assert.equal(account, deriveAccount(reader.owner));
+  const receipts = await Promise.all(["1", "2", "3"].map((value) => writer.put("a/b", value, { account })));
+  const record = await reader.get(`${account}/a/b`);
+  assert.deepEqual([record?.hash, record?.certificate?.device], [receipts[2].hash, writer.owner]);
+  await writer.update("a/b", (current) => `${current?.value}4`, { account });
+  assert.equal(String((await writer.listRecords(account))[0].record?.value), "34");
+  await assert.rejects(reader.put("a/b", "", { account }), { code: "signer_revoked" });
+
+  await reader.addDevice(reader.owner);
+  assert.deepEqual(await reader.revokeDevice(writer.owner), { account, devices: [reader.owner] });
+  assert.deepEqual((await writer.getAccount(account)).devices, [reader.owner]);
+  await assert.rejects(writer.get(`${account}/a/b`), { code: "signer_revoked" });
+  await assert.rejects(writer.put("a/b", "", { account }), { code: "signer_revoked", outcomeUnknown: false });
+  await reader.put("a/b", "5", { account });
+  assert.equal(String((await writer.get(`${account}/a/b`))?.value), "5");
+  await reader.deleteAccount();
+  assert.equal(await writer.get(`${account}/a/b`), null);
 });
 
 for (const key of [undefined, new OwnerKey()]) {

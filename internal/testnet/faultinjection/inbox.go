@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/inbox"
 	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 )
 
@@ -90,7 +91,7 @@ func (r *run) listEntries(c *client, _ keyspace.Key, onDone func(error)) {
 func (r *run) checkListing(c *client, onDone func([]record.ItemID, error)) {
 	expected, acknowledged := maps.Clone(r.inbox.pending), maps.Clone(r.inbox.acknowledged)
 	r.getInboxes(c).List(r.owner.ID(), inboxName, 0, func(entries []inbox.Entry, err error) {
-		if err != nil && !errors.Is(err, inbox.ErrNotFound) {
+		if err != nil && !errors.Is(err, lookup.ErrNotFound) {
 			onDone(nil, err)
 			return
 		}

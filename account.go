@@ -1,0 +1,165 @@
+package pollen
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/account"
+	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/record"
+)
+
+// Limits of an account.
+const (
+	MaxDevices = record.MaxDevices
+	// MaxAccountNames limits the names, deleted ones included, that are first written between two changes of the devices.
+	MaxAccountNames = record.MaxAccountNames
+)
+
+// Account is an owner whose records any of its devices can sign, until the root key revokes that device.
+type Account struct {
+	// ID takes the place of an owner in the addresses of the account.
+	ID      Owner   `json:"account"`
+	Devices []Owner `json:"devices"`
+}
+
+// Certificate names the device that has signed a record of an account.
+type Certificate struct {
+	Root      Owner  `json:"root"`
+	Device    Owner  `json:"device"`
+	Signature []byte `json:"signature"`
+}
+
+// Account returns the id of the account whose root key is k. Its text form starts with "account2".
+func (k *Key) Account() Owner { return Owner(record.DeriveAccount(identity.ID(k.Owner()))) }
+
+// IsAccount reports whether o is the id of an account instead of a public key.
+func (o Owner) IsAccount() bool { return record.IsAccount(identity.ID(o)) }
+
+// InAccount makes Put, Delete and Update write the name of the account id, with the key of one of its devices. They fail with
+// ErrSignerRevoked if it is none.
+func InAccount(id Owner) WriteOption { return func(o *writeOptions) { o.account = &id } }
+
+// CreateAccount saves the account of root, which should then stay offline. An existing account gains devices.
+func (c *Client) CreateAccount(ctx context.Context, root *Key, devices ...Owner) (*Account, error) {
+	return c.changeAccount(ctx, "create account", root, account.Change{MayCreate: true, Added: convertOwners[identity.ID](devices)})
+}
+
+// AddDevice lets the key of device write in the account of root. It is safe to repeat.
+func (c *Client) AddDevice(ctx context.Context, root *Key, device Owner) (*Account, error) {
+	return c.changeAccount(ctx, "add device to", root, account.Change{Added: []identity.ID{identity.ID(device)}})
+}
+
+// RevokeDevice removes device from the account of root, and is safe to repeat. From its return on, no new read returns a
+// record of that device, and no new write of it is saved. The names that it has written last give ErrSignerRevoked until
+// another device puts or deletes them: find them with [Client.ListRecords].
+func (c *Client) RevokeDevice(ctx context.Context, root *Key, device Owner) (*Account, error) {
+	return c.changeAccount(ctx, "revoke device of", root, account.Change{Revoked: []identity.ID{identity.ID(device)}})
+}
+
+func (c *Client) changeAccount(ctx context.Context, operation string, root *Key, change account.Change) (*Account, error) {
+	var devices []identity.ID
+	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		change.Root, change.Timeout, change.OnAttempt = (*identity.Key)(root), options.Timeout, options.OnAttempt
+		return c.getAccounts(client).Apply(change, func(saved []identity.ID, err error) {
+			devices = saved
+			onDone(err)
+		})
+	}
+	_, err := c.startWrite(ctx, operation, root.Account(), lookup.WriteOptions{}, start).Saved()
+	if err != nil {
+		return nil, err
+	}
+	return &Account{root.Account(), convertOwners[Owner](devices)}, nil
+}
+
+// DeleteAccount deletes all names of the account of root, permanently: later calls fail with ErrRevoked. It is safe to repeat.
+func (c *Client) DeleteAccount(ctx context.Context, root *Key) error {
+	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return c.getAccounts(client).Delete((*identity.Key)(root), options, onDone)
+	}
+	_, err := c.startWrite(ctx, "delete account", root.Account(), lookup.WriteOptions{}, start).Saved()
+	return err
+}
+
+// GetAccount returns the devices of the account id.
+func (c *Client) GetAccount(ctx context.Context, id Owner) (*Account, error) {
+	devices, err := readAccount(ctx, c, id, (*account.Client).ListDevices)
+	if err != nil {
+		return nil, wrapError("get account", id, err)
+	}
+	return &Account{id, convertOwners[Owner](devices)}, nil
+}
+
+// ListRecords reads every name of the account id, and returns the results in the order of the names, except ErrNotFound.
+func (c *Client) ListRecords(ctx context.Context, id Owner) ([]Result, error) {
+	names, err := readAccount(ctx, c, id, (*account.Client).ListNames)
+	if err != nil {
+		return nil, wrapError("list records of", id, err)
+	}
+	addresses := make([]Address, len(names))
+	for index, name := range names {
+		addresses[index] = Address{id, name}
+	}
+	return slices.DeleteFunc(c.GetBatch(ctx, addresses), func(result Result) bool { return errors.Is(result.Err, ErrNotFound) }), nil
+}
+
+func readAccount[T any](
+	ctx context.Context, c *Client, id Owner, read func(*account.Client, identity.ID, time.Duration, func(T, error)) env.Cancel,
+) (result T, err error) {
+	if !id.IsAccount() {
+		return result, errNoAccountID
+	}
+	ctx, timeout, cancel := limitContext(ctx)
+	defer cancel()
+	result, err = daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel {
+		return read(c.getAccounts(n.Client), identity.ID(id), timeout, finish)
+	})
+	return result, convertReadError(err)
+}
+
+var errNoAccountID = fmt.Errorf(`%w: the id of an account starts with "account2"`, ErrInvalid)
+
+// convertReadError makes the deletion of an account look like the revocation of a name.
+func convertReadError(err error) error {
+	if errors.Is(err, lookup.ErrAccountDeleted) {
+		return fmt.Errorf("%w: %w", ErrDeleted, err)
+	}
+	return err
+}
+
+func (c *Client) getAccounts(client *lookup.Client) *account.Client {
+	return &account.Client{Env: c.getDaemon().GetEnv(), Lookup: client, NetworkID: c.getDaemon().Network().ID}
+}
+
+// convertOwners never returns nil.
+func convertOwners[To, From ~[32]byte](owners []From) []To {
+	converted := make([]To, len(owners))
+	for index, owner := range owners {
+		converted[index] = To(owner)
+	}
+	return converted
+}
+
+func newCertificate(internal *record.Certificate) *Certificate {
+	if internal == nil {
+		return nil
+	}
+	return &Certificate{Owner(internal.Root), Owner(internal.Device), slices.Clone(internal.Signature[:])}
+}
+
+func (e *Certificate) toInternal() *record.Certificate {
+	if e == nil {
+		return nil
+	}
+	converted := &record.Certificate{Root: identity.ID(e.Root), Device: identity.ID(e.Device)}
+	copy(converted.Signature[:], e.Signature)
+	return converted
+}
