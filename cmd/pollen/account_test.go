@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 func TestAccountCommands(t *testing.T) {
 	slowtest.Skip(t)
 	s := newShell(t)
-	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{}).File)
+	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{}).File, "PATH="+os.Getenv("PATH"))
 	runForLine := func(arguments ...string) string { return strings.TrimSpace(s.run(0, arguments...).stdout) }
 	runForLine("keygen")
 	laptop, phone := runForLine("keygen", "--key=laptop.key"), runForLine("keygen", "--key=phone.key")

@@ -190,15 +190,21 @@ func TestAddingARevokedKeyAgainRevivesNoRecord(t *testing.T) {
 
 func TestLookupTakesNoFurtherRoundTrip(t *testing.T) {
 	f := startFixture(t, 7)
+	ordinary, inAccount := f.Put(f.AddReader(f.proof), record.Record{Name: "a"}), f.requirePut(phone, "a", "")
+	reader := f.AddReader(f.proof)
+	reader.Delay = 100 * time.Millisecond
 	measureRead := func(key keyspace.Key, options lookup.GetOptions) time.Duration {
-		reader, startedAt := f.AddReader(f.proof), f.Now()
-		reader.Delay = 200 * time.Millisecond
-		result := static.Await(f.Cluster, func(onDone func(lookup.GetResult)) { reader.Client.Get(key, options, onDone) })
-		require.NotNil(t, result.Record)
+		f.RunFor(time.Second)
+		startedAt := f.Now()
+		require.NotNil(t, static.Await(f.Cluster, func(onDone func(lookup.GetResult)) { reader.Client.Get(key, options, onDone) }).Record)
 		return f.Now() - startedAt
 	}
-	ordinary, inAccount := f.Put(f.AddReader(f.proof), record.Record{Name: "a"}), f.requirePut(phone, "a", "")
-	require.Less(t, measureRead(inAccount.Key(), lookup.GetOptions{IsInAccount: true}), measureRead(ordinary.Key(), lookup.GetOptions{})+200*time.Millisecond)
+	for range 4 {
+		// The first reads choose a forwarder.
+		measureRead(ordinary.Key(), lookup.GetOptions{})
+	}
+	limit := measureRead(ordinary.Key(), lookup.GetOptions{}) + 3*reader.Delay/2
+	require.Less(t, measureRead(inAccount.Key(), lookup.GetOptions{IsInAccount: true}), limit)
 }
 
 func TestConcurrentChangesLoseNoRevocation(t *testing.T) {

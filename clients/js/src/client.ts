@@ -207,7 +207,10 @@ export class PollenClient {
     const [expiry, deadline] = [encodeExpiry(options), new Deadline(options)];
     const read = async () => extractValue((await this.#lookUp([address], deadline))[0]);
     const write = (value: Buffer, precondition: Precondition) =>
-      this.#writer.saveNamed({ kind: "value", name, value, key, account, expiry, headers: encodePrecondition(precondition) }, deadline);
+      this.#writer.saveNamed(
+        { kind: "value", name, value, key, account, expiry, headers: encodePrecondition(precondition) },
+        deadline,
+      );
     return this.#writeQueue.enqueue(address, deadline, { send: () => runUpdate({ read, change, write }, idempotent, deadline) });
   }
 
@@ -359,7 +362,10 @@ export class PollenClient {
   }
 
   async getAccount(account: string, options?: RequestOptions): Promise<Account> {
-    return this.#connection.callJson({ method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}` }, new Deadline(options));
+    return this.#connection.callJson(
+      { method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}` },
+      new Deadline(options),
+    );
   }
 
   /** Returns one result for each name of account that is not deleted or expired. */
@@ -403,7 +409,9 @@ export class PollenClient {
   #enqueueWrite(draft: Write, options: DeleteOptions): Promise<Receipt> {
     const { key, account } = options;
     const write = { ...draft, key, account, headers: encodePrecondition(options) };
-    const signer = account ? { owner: account.toLowerCase(), certificate: { device: this.owner } } : { owner: key?.owner ?? this.owner };
+    const signer = account
+      ? { owner: account.toLowerCase(), certificate: { device: this.owner } }
+      : { owner: key?.owner ?? this.owner };
     const header = { ...draft, ...signer, expiresAt: Number(draft.expiry?.expires_at ?? 0) };
     // The peer never sees a write that a later one replaces, and so cannot refuse it.
     validateFields({ ...header, kind: "value", sequence: 1n, valueHash: computeHash(draft.value) });

@@ -174,7 +174,10 @@ export function verifyRecord(networkId: string, record: SignedRecord): void {
 }
 
 function verifySignature(signer: string, message: Buffer, signature: Buffer): void {
-  requireValid(isSignatureValid(decodeOwner(signer), message, signature), `signature does not match owner ${signer} in this network`);
+  requireValid(
+    isSignatureValid(decodeOwner(signer), message, signature),
+    `signature does not match owner ${signer} in this network`,
+  );
   requireValid(
     !ed25519.Point.fromBytes(decodeOwner(signer), true).isSmallOrder(),
     `owner ${signer} has small order, so anyone can sign for it`,

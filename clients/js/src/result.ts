@@ -9,7 +9,11 @@ export interface VerifiedRecord extends SignedRecord {
 /** The outcome of reading one address. A record has been verified. "revoked" has none if its account is deleted. */
 export type Result = { address: string } & (
   | { outcome: "ok" | "deleted" | "revoked" | "expired"; record: VerifiedRecord }
-  | { outcome: "not_found" | "revoked" | "signer_revoked" | "invalid" | "quota" | "unavailable"; record?: undefined; detail: string }
+  | {
+      outcome: "not_found" | "revoked" | "signer_revoked" | "invalid" | "quota" | "unavailable";
+      record?: undefined;
+      detail: string;
+    }
 );
 
 export type ResultJson = Omit<Result, "record"> & { record?: RecordJson };

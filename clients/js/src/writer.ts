@@ -55,7 +55,10 @@ export class Writer {
     if (!key) {
       const method = draft.kind === "tombstone" ? "DELETE" : "PUT";
       if (account !== undefined) {
-        const [device, path] = [this.#peerOwner, `/v1/accounts/${encodeURIComponent(account)}/records/${encodeURIComponent(draft.name)}`];
+        const [device, path] = [
+          this.#peerOwner,
+          `/v1/accounts/${encodeURIComponent(account)}/records/${encodeURIComponent(draft.name)}`,
+        ];
         const request = { method, path, query: expiry, headers, body: draft.value, owner: device } as const;
         return this.#save(request, { ...draft, expiresAt, owner: account, certificate: { device } }, deadline);
       }

@@ -16,8 +16,8 @@ import (
 
 const (
 	inboxName = "inbox"
-	// inboxInterval separates two operations on the inbox.
-	inboxInterval = 400 * time.Millisecond
+	// collectionInterval separates two operations on the inbox or the account.
+	collectionInterval = 400 * time.Millisecond
 )
 
 // inboxWorkload is one inbox, and what clients have been told about its entries.
@@ -57,12 +57,12 @@ func (r *run) startInboxOperation() {
 func (r *run) rotateInbox(c *client, _ keyspace.Key, onDone func(error)) {
 	limits := record.InboxLimits{StrangerCapacity: uint16(1024 + r.random.IntN(2)), TicketCapacity: 1024, WorkBits: 2}
 	r.getInboxes(c).Create(r.owner, inboxName, limits, 0, func(err error) {
-		r.countInboxOutcome("inbox_rotated", err)
+		r.countSuccess("inbox_rotated", err)
 		onDone(err)
 	})
 }
 
-func (r *run) countInboxOutcome(name string, err error) {
+func (r *run) countSuccess(name string, err error) {
 	if err == nil {
 		r.result.OutcomeCounts[name]++
 	}
@@ -78,7 +78,7 @@ func (r *run) appendEntry(c *client, _ keyspace.Key, onDone func(error)) {
 		if err == nil && !r.inbox.acknowledging[id] {
 			r.inbox.pending[id] = true
 		}
-		r.countInboxOutcome("entry_saved", err)
+		r.countSuccess("entry_saved", err)
 		onDone(err)
 	})
 }
@@ -111,7 +111,7 @@ func (r *run) checkListing(c *client, onDone func([]record.ItemID, error)) {
 				r.reportKeyViolation(r.getInboxKey(), "omitted entry: %x was saved before the listing", id)
 			}
 		}
-		r.countInboxOutcome("inbox_listed", err)
+		r.countSuccess("inbox_listed", err)
 		onDone(ids, err)
 	})
 }
@@ -132,7 +132,7 @@ func (r *run) acknowledgeEntries(c *client, _ keyspace.Key, onDone func(error)) 
 			for _, id := range ids {
 				r.inbox.acknowledged[id] = r.inbox.acknowledged[id] || err == nil
 			}
-			r.countInboxOutcome("entries_acknowledged", err)
+			r.countSuccess("entries_acknowledged", err)
 			onDone(err)
 		})
 	})

@@ -36,6 +36,11 @@ func buildVoteSumMutation(expectedFailure string) mutation {
 
 // campaignMutations are found by random faults.
 var campaignMutations = []mutation{
+	{"reader_ignores_revocations", "internal/lookup/account.go", []string{"found.Record.IsRevokedBy(control.Record)", "false"}, "revoked device"},
+	{
+		"member_ignores_revocations", "internal/replica/account.go",
+		[]string{"r.GetGeneration() < control.DecodeAccountControl().MinGeneration", "false"}, "revoked device",
+	},
 	{"rotation_carries_nothing", "internal/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
 		"listing_trusts_any_vote", "internal/lookup/listingfetch.go",

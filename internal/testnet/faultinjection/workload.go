@@ -40,8 +40,9 @@ type workload struct {
 	isRevocationSent, isRevoked bool
 	// watched holds the latest version that each watch has reported.
 	watched map[keyspace.Key]record.Version
-	// inbox is nil in two of three seeds.
-	inbox *inboxWorkload
+	// A third of the seeds have an inbox, and another third an account.
+	inbox   *inboxWorkload
+	account *accountWorkload
 }
 
 type client struct {
@@ -73,9 +74,13 @@ func (r *run) startWorkload() env.Cancel {
 	stopOperations := env.Repeat(r.control, operationInterval, r.startOperation)
 	stopContention := env.Repeat(r.control, contentionInterval, r.startContention)
 	var stopCollections env.Cancel
-	if r.result.Seed%3 == 1 {
+	switch r.result.Seed % 3 {
+	case 1:
 		r.startInbox()
-		stopCollections = env.Repeat(r.control, inboxInterval, r.startInboxOperation)
+		stopCollections = env.Repeat(r.control, collectionInterval, r.startInboxOperation)
+	case 2:
+		r.startAccount()
+		stopCollections = env.Repeat(r.control, collectionInterval, r.startAccountOperation)
 	}
 	return func() {
 		stopCollections.Stop()
@@ -158,6 +163,10 @@ func (r *run) runAudit(skipped []keyspace.Prefix) (failed []keyspace.Prefix) {
 	if r.inbox != nil && !slices.Contains(skipped, r.getInboxKey().Prefix(maxDepth)) {
 		pending = append(pending, r.getInboxKey())
 		r.auditInbox(func() { written[r.getInboxKey()] = record.Version{} })
+	}
+	if r.account != nil && !slices.Contains(skipped, r.getAccountKey().Prefix(maxDepth)) {
+		pending = append(pending, r.getAccountKey())
+		r.auditAccount(func() { written[r.getAccountKey()] = record.Version{} })
 	}
 	r.waitUntil(auditTimeout, func() bool {
 		pending = slices.DeleteFunc(pending, func(key keyspace.Key) bool {

@@ -62,7 +62,7 @@ func (r *run) beginWrite(kind string, c *client, key keyspace.Key, onDone func(e
 func (r *run) checkOutgoingWrite(m message.Message) {
 	if write, isWrite := m.(*message.Write); isWrite {
 		for _, sent := range write.Records {
-			if sent.Role == record.RoleRecord && !sent.IsInInbox() && !r.attempted[sent.Version()] {
+			if sent.Role == record.RoleRecord && !sent.IsInInbox() && sent.Certificate == nil && !r.attempted[sent.Version()] {
 				r.monitor.ReportDefect("unannounced record: a client sent sequence %d of key %.8s", sent.Sequence, sent.Key())
 			}
 		}
