@@ -3,6 +3,7 @@ package account_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 	"pollen.example/pollen/internal/account"
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -190,21 +190,24 @@ func TestAddingARevokedKeyAgainRevivesNoRecord(t *testing.T) {
 
 func TestLookupTakesNoFurtherRoundTrip(t *testing.T) {
 	f := startFixture(t, 7)
-	ordinary, inAccount := f.Put(f.AddReader(f.proof), record.Record{Name: "a"}), f.requirePut(phone, "a", "")
 	reader := f.AddReader(f.proof)
 	reader.Delay = 100 * time.Millisecond
-	measureRead := func(key keyspace.Key, options lookup.GetOptions) time.Duration {
+	measureRead := func(saved *record.Record) time.Duration {
 		f.RunFor(time.Second)
-		startedAt := f.Now()
-		require.NotNil(t, static.Await(f.Cluster, func(onDone func(lookup.GetResult)) { reader.Client.Get(key, options, onDone) }).Record)
+		startedAt, options := f.Now(), lookup.GetOptions{IsInAccount: saved.IsSignedByDevice()}
+		require.Equal(t, saved, static.Await(f.Cluster, func(onDone func(lookup.GetResult)) { reader.Client.Get(saved.Key(), options, onDone) }).Record)
 		return f.Now() - startedAt
 	}
-	for range 4 {
-		// The first reads choose a forwarder.
-		measureRead(ordinary.Key(), lookup.GetOptions{})
+	var ordinary, inAccount []time.Duration
+	for index := range 9 {
+		// Each read needs a new control record.
+		f.apply(account.Change{})
+		ordinary = append(ordinary, measureRead(f.Put(f.AddReader(f.proof), record.Record{Name: fmt.Sprint(index)})))
+		inAccount = append(inAccount, measureRead(f.requirePut(phone, fmt.Sprint(index), "")))
 	}
-	limit := measureRead(ordinary.Key(), lookup.GetOptions{}) + 3*reader.Delay/2
-	require.Less(t, measureRead(inAccount.Key(), lookup.GetOptions{IsInAccount: true}), limit)
+	slices.Sort(ordinary)
+	slices.Sort(inAccount)
+	require.Less(t, inAccount[4], ordinary[4]+reader.Delay, "%v against %v", inAccount, ordinary)
 }
 
 func TestConcurrentChangesLoseNoRevocation(t *testing.T) {
