@@ -31,6 +31,6 @@ func TestStatusCountsLookupsByOutcome(t *testing.T) {
 		require.Equal(t, histogram.Count, histogram.Buckets[len(histogram.Buckets)-1].Count)
 		require.True(t, slices.ContainsFunc(histogram.Buckets, func(bucket pollen.Bucket) bool { return bucket.MaxSeconds == 2 }))
 	}
-	require.Equal(t, map[string]uint64{"ok": 2, "not_found": 1, "deleted": 0, "revoked": 0, "expired": 0, "unavailable": 1, "cancelled": 1}, counts)
+	require.Equal(t, map[string]uint64{"ok": 2, "not_found": 1, "deleted": 0, "revoked": 0, "signer_revoked": 0, "expired": 0, "unavailable": 1, "cancelled": 1}, counts)
 	require.Positive(t, status.Lookups["ok"].SumSeconds)
 }

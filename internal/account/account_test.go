@@ -202,8 +202,8 @@ func TestLookupTakesNoFurtherRoundTrip(t *testing.T) {
 	for index := range 9 {
 		// Each read needs a new control record.
 		f.apply(account.Change{})
-		ordinary = append(ordinary, measureRead(f.Put(f.AddReader(f.proof), record.Record{Name: fmt.Sprint(index)})))
-		inAccount = append(inAccount, measureRead(f.requirePut(phone, fmt.Sprint(index), "")))
+		ordinary = append(ordinary, measureRead(f.Put(f.AddReader(f.proof), record.Record{Name: fmt.Sprint(index), Value: []byte("value")})))
+		inAccount = append(inAccount, measureRead(f.requirePut(phone, fmt.Sprint(index), "value")))
 	}
 	slices.Sort(ordinary)
 	slices.Sort(inAccount)
