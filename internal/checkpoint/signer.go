@@ -150,7 +150,7 @@ func (g *signer) sign(index store.Index) message.Message {
 
 func (g *signer) isCoveredBy(index store.Index) bool {
 	for entry := range g.frozen.Diff(index, g.handoff.predecessor.Prefix) {
-		if !index.Covers(entry) {
+		if !index.Covers(entry) && !g.handoff.sync.Store.IsObsolete(entry.Version) {
 			return false
 		}
 	}

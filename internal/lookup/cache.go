@@ -48,9 +48,12 @@ func newVersionCache() *versionCache {
 
 func measureRecord(r *record.Record) int { return cachedRecordOverhead + len(r.Name) + len(r.Value) }
 
-// getMinVersion returns the oldest version of key that a read may return.
+// getMinVersion returns the oldest version of key that a read may return. Members forget an expired blob.
 func (c *versionCache) getMinVersion(key keyspace.Key) record.Version {
 	minVersion, _ := c.minVersions.Get(key)
+	if minVersion.version.GetBlobExpiry() != 0 {
+		return record.Version{}
+	}
 	return minVersion.version
 }
 

@@ -1,4 +1,4 @@
-// Package pruning erases expired values by the network time, the median of a group's clocks. No
+// Package pruning erases expired values, and forgets expired blobs, by the network time, the median of a group's clocks. No
 // minority of them can erase a value, and neither can the supervisor's.
 package pruning
 
@@ -15,6 +15,8 @@ import (
 const (
 	// ticksPerInterval is the number of prunings, and of attempts to measure the time, in Options.Interval.
 	ticksPerInterval = 8
+	// intervalsPerStep is the number of times Options.Interval between two steps of forgetting blobs.
+	intervalsPerStep = 4
 	// failureMemory exceeds the time between two attempts of a transfer.
 	failureMemory = 15 * time.Second
 	// measurementTimeout is short, because a transfer may be waiting.
@@ -61,9 +63,21 @@ func (p *Pruner) pruneStore() {
 		p.measureIfDue(keyspace.Prefix{Bits: p.options.Env.Random().Uint64(), Length: keyspace.MaxPrefixLength}.FirstKey())
 	}
 	if !p.hasClockStepped() {
-		cutoff := p.networkTime.Add(p.options.Env.Now() - p.measuredAt - p.options.Interval/2)
-		p.options.Store.PruneExpired(uint64(max(cutoff.Unix(), 0)))
+		p.options.Store.PruneExpired(p.computeCutoff(p.options.Interval / 2))
+		p.forgetBlobs()
 	}
+}
+
+// computeCutoff returns the Unix time that the network time passed delay ago, or zero without a measurement.
+func (p *Pruner) computeCutoff(delay time.Duration) uint64 {
+	return uint64(max(p.networkTime.Add(p.options.Env.Now()-p.measuredAt-delay).Unix(), 0))
+}
+
+// forgetBlobs advances in steps that all members share, so that their stores are equal most of the time.
+func (p *Pruner) forgetBlobs() {
+	interval := p.options.Interval
+	step := max(uint64(intervalsPerStep*interval/time.Second), 1)
+	p.options.Store.ForgetBlobs(p.computeCutoff(interval/2)/step*step, p.computeCutoff(interval)/step*step)
 }
 
 // HasPassed reports whether the latest measurement shows that the network time has reached unixSeconds.
@@ -89,6 +103,7 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 	p.options.GetNetworkTime(key, measurementTimeout, func(now time.Time, err error) {
 		if p.isMeasuring, p.failedAt = false, e.Now(); err == nil {
 			p.networkTime, p.localTime, p.measuredAt, p.failedAt = now, e.WallTime(), e.Now(), 0
+			p.forgetBlobs()
 		}
 	})
 }

@@ -89,7 +89,7 @@ type Record struct {
 // Version orders the records of one key. The zero Version stands for an absent key.
 type Version struct {
 	Sequence uint64
-	// Hash is the first half of the record hash.
+	// Hash is the first half of the record hash. A blob has one version, so with an expiry it holds that instead.
 	Hash [16]byte
 }
 
@@ -100,6 +100,16 @@ func (v Version) Compare(other Version) int {
 
 // IsRevocation reports whether v is the version of a revocation.
 func (v Version) IsRevocation() bool { return v.Sequence == RevocationSequence }
+
+// GetBlobExpiry returns the expiry of the blob that has version v, and zero for any other record. A record hash would need
+// 90 leading zero bits to pass for one.
+func (v Version) GetBlobExpiry() uint64 {
+	expiresAt := binary.BigEndian.Uint64(v.Hash[8:])
+	if v.Sequence != 1 || binary.BigEndian.Uint64(v.Hash[:]) != 0 || expiresAt > MaxExpiresAt {
+		return 0
+	}
+	return expiresAt
+}
 
 // Era returns the first era in which a range accepts v.
 func (v Version) Era() uint16 {
@@ -274,6 +284,11 @@ func (r *Record) Hash() [sha256.Size]byte { return sha256.Sum256(r.appendHeader(
 
 // Version returns the version of r.
 func (r *Record) Version() Version {
+	if r.Kind == KindBlob && r.ExpiresAt != 0 {
+		version := Version{Sequence: r.Sequence}
+		binary.BigEndian.PutUint64(version.Hash[8:], r.ExpiresAt)
+		return version
+	}
 	hash := r.Hash()
 	return Version{r.Sequence, [16]byte(hash[:16])}
 }

@@ -127,8 +127,12 @@ type versionTable interface {
 	FindCovering(key keyspace.Key) store.Entry
 }
 
-// compareVersion returns -1, 0 or 1 if entry is older than, equal to or newer than that of table.
+// compareVersion returns -1, 0 or 1 if entry is older than, equal to or newer than that of table. A store
+// needs no obsolete entry.
 func compareVersion(entry Entry, table versionTable) int {
+	if s, isStore := table.(*store.Store); isStore && s.IsObsolete(entry.Version) {
+		return 0
+	}
 	return entry.Version.Compare(table.FindCovering(entry.Key).Version)
 }
 

@@ -2,7 +2,7 @@ package store
 
 import "pollen.example/pollen/internal/keyspace"
 
-// Discard forgets the record of key, which the caller knows was never saved. It logs nothing, so the
+// Discard forgets the record of key, which the caller knows was never saved or is obsolete. It logs nothing, so the
 // record can return at a restart until a compaction has removed it.
 func (s *Store) Discard(key keyspace.Key) {
 	if s.index.find(key) != nil {

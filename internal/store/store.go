@@ -24,6 +24,7 @@ type Store struct {
 	index node
 	// earliestExpiry is a lower bound of the expiry times of the unpruned records.
 	earliestExpiry uint64
+	blobHorizon
 	stateTable
 	writer
 	compaction *compaction
@@ -77,14 +78,14 @@ func (s *Store) Err() error {
 }
 
 // Put stores r, which the caller has verified, unless the Store holds or covers that version or a newer
-// one. After a nil error, the next Sync makes that version or a newer one durable.
+// one, or r is obsolete. After a nil error, the next Sync makes that version or a newer one durable.
 func (s *Store) Put(r *record.Record) (stored bool, err error) {
 	if err := s.checkWritable(); err != nil {
 		return false, err
 	}
 	entry := describeRecord(r)
 	current := s.FindCovering(entry.Key)
-	if current.Version.Compare(entry.Version) >= 0 {
+	if current.Version.Compare(entry.Version) >= 0 || s.IsObsolete(entry.Version) {
 		return false, nil
 	}
 	// A promise is usually obsolete a moment later.

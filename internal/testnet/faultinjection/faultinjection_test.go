@@ -47,7 +47,7 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 	}
 	for _, name := range []string{
 		"put_saved", "conditional_saved", "conditional_refused", "signed_put_saved", "publish_saved", "publish_refused",
-		"devices_revoked", "device_put_saved", "signer_revoked", "write_cancelled", "write_unknown", "reset_complete", "reset_survivors", "reset_killed", "restored",
+		"blob_forgotten", "devices_revoked", "device_put_saved", "signer_revoked", "write_cancelled", "write_unknown", "reset_complete", "reset_survivors", "reset_killed", "restored",
 	} {
 		assert.Positive(t, summary.OutcomeCounts[name], "results that were %s", name)
 	}

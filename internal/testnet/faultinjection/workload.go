@@ -40,9 +40,10 @@ type workload struct {
 	isRevocationSent, isRevoked bool
 	// watched holds the latest version that each watch has reported.
 	watched map[keyspace.Key]record.Version
-	// A third of the seeds have an inbox, and another third an account.
-	inbox   *inboxWorkload
-	account *accountWorkload
+	// A seed has one of an inbox, an account and saved blobs with a lifetime.
+	expiringBlobs []*record.Record
+	inbox         *inboxWorkload
+	account       *accountWorkload
 }
 
 type client struct {
@@ -75,6 +76,10 @@ func (r *run) startWorkload() env.Cancel {
 	stopContention := env.Repeat(r.control, contentionInterval, r.startContention)
 	var stopCollections env.Cancel
 	switch r.result.Seed % 3 {
+	case 0:
+		if r.hasExpiry {
+			stopCollections = env.Repeat(r.control, collectionInterval, r.startBlobOperation)
+		}
 	case 1:
 		r.startInbox()
 		stopCollections = env.Repeat(r.control, collectionInterval, r.startInboxOperation)
