@@ -1,138 +1,127 @@
-// Command popcorn shows the three records of a chat application: presence, a mailbox pointer and
-// a file manifest. It plays two users on a local network.
+// Command popcorn is a small messenger on accounts and inboxes, in messenger.go. This file plays two users on a local
+// network, and stops a peer after each of the first scenes.
 package main
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
+	"maps"
+	"strings"
 	"time"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/pollentest"
 )
 
-// presenceLifetime is how long a user who vanishes stays online. A running application publishes
-// its presence again before that.
-const presenceLifetime = 5 * time.Minute
+// A group of 10 tolerates the loss of 3 peers.
+const peerCount, stoppedPeerCount = 10, 3
 
-// user is one installation. Values are public, so a real one encrypts them for its contacts.
-type user struct {
-	client *pollen.Client
-	key    *pollen.Key
+// story holds Alice's two devices and her root key, and Bob's device.
+type story struct {
+	network            *pollentest.Network
+	aliceRoot          *pollen.Key
+	laptop, phone, bob *device
 }
 
-// manifest describes a shared file. Its chunks travel outside Pollen.
-type manifest struct {
-	FileName    string   `json:"file_name"`
-	ChunkHashes []string `json:"chunk_hashes"`
+func (s *story) addDevice(root *pollen.Key) *device {
+	return &device{client: s.network.NewClient(), key: pollen.GenerateKey(), account: root.Account(), contacts: map[pollen.Owner]contact{}}
 }
 
-func (u user) publishPresence(ctx context.Context, state string) error {
-	_, err := u.client.Put(ctx, u.key, "presence", []byte(state), pollen.WithLifetime(presenceLifetime))
+func (s *story) createAccounts(ctx context.Context) error {
+	bobRoot := pollen.GenerateKey()
+	s.laptop, s.phone, s.bob = s.addDevice(s.aliceRoot), s.addDevice(s.aliceRoot), s.addDevice(bobRoot)
+	_, aliceErr := s.laptop.client.CreateAccount(ctx, s.aliceRoot, s.laptop.key.Owner(), s.phone.key.Owner())
+	_, bobErr := s.bob.client.CreateAccount(ctx, bobRoot, s.bob.key.Owner())
+	err := errors.Join(aliceErr, bobErr, s.laptop.replaceSecret(ctx), s.bob.replaceSecret(ctx))
+	s.phone.secret = s.laptop.secret // The devices are paired, for example by a QR code.
 	return err
 }
 
-// watchContacts replaces polling: one call covers the whole contact list.
-func (u user) watchContacts(ctx context.Context, contacts ...pollen.Owner) (<-chan pollen.Result, error) {
-	var addresses []pollen.Address
-	for _, contact := range contacts {
-		addresses = append(addresses, pollen.Address{Owner: contact, Name: "presence"})
-	}
-	return u.client.Watch(ctx, addresses...)
+// showMessages prints the messages of d, and accepts every contact request.
+func showMessages(ctx context.Context, name string, d *device) error {
+	return d.receive(ctx, func(m message) (err error) {
+		switch {
+		case m.Contact != nil:
+			fmt.Printf("%s gets contact keys: %q\n", name, m.Text)
+			return d.syncContacts(ctx, map[pollen.Owner]contact{m.From: *m.Contact})
+		case m.File != nil:
+			content, err := d.openFile(ctx, m)
+			fmt.Printf("%s gets the file %s of %d bytes\n", name, m.Text, len(content))
+			return err
+		}
+		fmt.Printf("%s reads %q\n", name, m.Text)
+		return nil
+	})
 }
 
-// moveMailbox needs no republishing. Once it returns, no sender can get the old pointer.
-func (u user) moveMailbox(ctx context.Context, url string) error {
-	_, err := u.client.Put(ctx, u.key, "mailbox", []byte(url))
-	return err
+func (s *story) requestContact(ctx context.Context) error {
+	return errors.Join(
+		s.bob.introduce(ctx, s.laptop.account, "This is Bob"), showMessages(ctx, "Alice's laptop", s.laptop),
+		s.laptop.introduce(ctx, s.bob.account, "Accepted"), showMessages(ctx, "Bob", s.bob), s.phone.syncContacts(ctx, nil),
+	)
 }
 
-func (u user) findMailbox(ctx context.Context, contact pollen.Owner) (string, error) {
-	found, err := u.client.Get(ctx, pollen.Address{Owner: contact, Name: "mailbox"})
-	if err != nil {
-		return "", err
-	}
-	return string(found.Value), nil
-}
-
-// shareFile returns the hash to send to the recipient. The manifest can never change under it.
-func (u user) shareFile(ctx context.Context, file manifest) (pollen.Hash, error) {
-	value, err := json.Marshal(file)
-	if err != nil {
-		return pollen.Hash{}, err
-	}
-	saved, err := u.client.PutBlob(ctx, u.key, value)
-	if err != nil {
-		return pollen.Hash{}, err
-	}
-	return saved.ValueHash, nil
-}
-
-func (u user) openFile(ctx context.Context, sender pollen.Owner, hash pollen.Hash) (file manifest, err error) {
-	found, err := u.client.GetBlob(ctx, sender, hash)
+// showPresence has d publish state, and waits until Bob's watch delivers it.
+func (s *story) showPresence(ctx context.Context, d *device, state string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, err := s.bob.client.Watch(ctx, pollen.Address{Owner: d.account, Name: "presence"})
 	if err == nil {
-		err = json.Unmarshal(found.Value, &file)
+		err = d.publishPresence(ctx, state)
 	}
-	return file, err
-}
-
-func showPresence(ctx context.Context, alice, bob user) error {
-	updates, err := bob.watchContacts(ctx, alice.key.Owner())
 	if err != nil {
 		return err
 	}
-	for update := range updates {
-		if update.Err == nil {
-			fmt.Printf("Alice is %s\n", update.Record.Value)
+	for result := range results {
+		if s.bob.readPresence(result) == state {
+			fmt.Println("Bob sees that Alice is", state)
 			return nil
-		}
-		fmt.Println("Alice is offline")
-		if err := alice.publishPresence(ctx, "online"); err != nil {
-			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func showMailbox(ctx context.Context, alice, bob user) error {
-	for _, url := range []string{"https://mail.example/1", "https://mail.example/2"} {
-		if err := alice.moveMailbox(ctx, url); err != nil {
-			return err
-		}
-		current, err := bob.findMailbox(ctx, alice.key.Owner())
-		if err != nil {
-			return err
-		}
-		fmt.Println("Her mailbox is", current)
-	}
-	return nil
+func (s *story) chat(ctx context.Context) error {
+	return errors.Join(
+		s.showPresence(ctx, s.laptop, "at work"),
+		s.bob.send(ctx, s.phone.account, message{Text: "Send me the photo"}), showMessages(ctx, "Alice's phone", s.phone),
+		s.phone.shareFile(ctx, s.bob.account, "photo.jpg", []byte(strings.Repeat("pixel", 10_000))), showMessages(ctx, "Bob", s.bob),
+	)
 }
 
-func showFile(ctx context.Context, alice, bob user) error {
-	hash, err := alice.shareFile(ctx, manifest{FileName: "holiday.mp4", ChunkHashes: []string{"9f86d081", "60303ae2"}})
+func (s *story) loseLaptop(ctx context.Context) error {
+	thief := *s.laptop
+	thief.contacts = maps.Clone(thief.contacts)
+	_, err := s.phone.client.RevokeDevice(ctx, s.aliceRoot, thief.key.Owner())
 	if err != nil {
 		return err
 	}
-	file, err := bob.openFile(ctx, alice.key.Owner(), hash)
-	if err == nil {
-		fmt.Printf("She shared %s in %d chunks\n", file.FileName, len(file.ChunkHashes))
-	}
-	return err
+	fmt.Println("The thief is refused:", errors.Is(thief.publishPresence(ctx, "abroad"), pollen.ErrSignerRevoked))
+	return errors.Join(
+		thief.send(ctx, s.bob.account, message{Text: "Send me money"}),
+		s.phone.replaceSecret(ctx), showMessages(ctx, "Bob", s.bob), s.showPresence(ctx, s.phone, "at home"),
+		s.bob.send(ctx, s.phone.account, message{Text: "Sorry about the laptop"}),
+		showMessages(ctx, "The thief", &thief), showMessages(ctx, "Alice's phone", s.phone),
+	)
 }
 
 func run() error {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
-	network, err := pollentest.Start(ctx, pollentest.Options{})
+	network, err := pollentest.Start(ctx, pollentest.Options{PeerCount: peerCount})
 	if err != nil {
 		return err
 	}
 	defer network.Close()
-	alice, bob := user{network.NewClient(), pollen.GenerateKey()}, user{network.NewClient(), pollen.GenerateKey()}
-	for _, show := range []func(context.Context, user, user) error{showPresence, showMailbox, showFile} {
-		if err := show(ctx, alice, bob); err != nil {
+	s := &story{network: network, aliceRoot: pollen.GenerateKey()}
+	for index, play := range []func(context.Context) error{s.createAccounts, s.requestContact, s.chat, s.loseLaptop} {
+		err := play(ctx)
+		if err == nil && index < stoppedPeerCount {
+			err = network.Peers[index].Close()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -140,7 +129,8 @@ func run() error {
 }
 
 func main() {
-	if err := run(); err != nil {
+	err := run()
+	if err != nil {
 		log.Fatal(err)
 	}
 }

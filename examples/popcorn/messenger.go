@@ -1,0 +1,169 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"pollen.example/pollen"
+)
+
+const inboxName, presenceLifetime, fileLifetime = "messages", 5 * time.Minute, 14 * 24 * time.Hour
+
+// device is one installation. A real one keeps its fields on disk.
+type device struct {
+	client  *pollen.Client
+	key     *pollen.Key
+	account pollen.Owner
+	// secret is shared by the user's devices when they are paired, and replaced when one is lost.
+	secret   secret
+	contacts map[pollen.Owner]contact
+}
+
+// profile is the only record in the clear. It tells senders where to write, and how to encrypt.
+type profile struct {
+	Inbox     pollen.Address
+	PublicKey []byte
+}
+
+// contact is what a user gives to another, who may then see the user's presence and write without work.
+type contact struct {
+	PresenceKey secret
+	Inbox       pollen.Address
+	Ticket      pollen.Ticket
+}
+
+// message has a Contact if it is a contact request, its answer, or a change of keys.
+type message struct {
+	From    pollen.Owner
+	Text    string              `json:",omitzero"`
+	Contact *contact            `json:",omitzero"`
+	File    *pollen.BlobAddress `json:",omitzero"`
+	FileKey secret              `json:",omitzero"`
+}
+
+func (d *device) getInboxKey() *pollen.Key { return pollen.NewKeyFromSeed(d.secret.derive("inbox")) }
+
+func (d *device) getInbox() pollen.Address {
+	return pollen.Address{Owner: d.getInboxKey().Owner(), Name: inboxName}
+}
+
+// replaceSecret sets up a new account, or one that has revoked a device. It rewrites every name that the thief could have.
+func (d *device) replaceSecret(ctx context.Context) error {
+	d.secret = generateSecret()
+	err := d.client.CreateInbox(ctx, d.getInboxKey(), inboxName)
+	if err != nil {
+		return err
+	}
+	public, _ := json.Marshal(profile{d.getInbox(), d.secret.getPrivateKey().PublicKey().Bytes()}) // It has no type that can fail.
+	_, profileErr := d.client.Put(ctx, d.key, "profile", public, pollen.InAccount(d.account))
+	_, contactsErr := d.client.Put(ctx, d.key, "contacts", d.secret.encrypt(d.contacts), pollen.InAccount(d.account))
+	_, presenceErr := d.client.Delete(ctx, d.key, "presence", pollen.InAccount(d.account))
+	err = errors.Join(profileErr, contactsErr, presenceErr)
+	for account := range d.contacts {
+		err = errors.Join(err, d.introduce(ctx, account, ""))
+	}
+	return err
+}
+
+// syncContacts merges added with the list that the devices share.
+func (d *device) syncContacts(ctx context.Context, added map[pollen.Owner]contact) error {
+	_, err := d.client.Update(ctx, d.key, "contacts", func(current *pollen.Record) ([]byte, error) {
+		if current == nil {
+			return nil, pollen.ErrNotFound
+		}
+		err := d.secret.decrypt(current.Value, &d.contacts)
+		maps.Copy(d.contacts, added)
+		return d.secret.encrypt(d.contacts), err
+	}, pollen.InAccount(d.account), pollen.Idempotent())
+	return err
+}
+
+// introduce requests a contact, accepts one, or tells one of a new secret.
+func (d *device) introduce(ctx context.Context, to pollen.Owner, text string) error {
+	ticket := d.client.IssueTicket(d.getInboxKey(), inboxName, to.String())
+	return d.send(ctx, to, message{Text: text, Contact: &contact{d.secret.derive("presence"), d.getInbox(), ticket}})
+}
+
+// send needs no device of the recipient to be online.
+func (d *device) send(ctx context.Context, to pollen.Owner, m message) error {
+	var recipient profile
+	found, err := d.client.Get(ctx, pollen.Address{Owner: to, Name: "profile"})
+	if err == nil {
+		err = json.Unmarshal(found.Value, &recipient)
+	}
+	if err != nil {
+		return err
+	}
+	m.From = d.account
+	sealed, err := seal(recipient.PublicKey, d.key.Owner(), m)
+	if err != nil {
+		return err
+	}
+	var ticket pollen.Ticket
+	if d.contacts[to].Inbox == recipient.Inbox {
+		ticket = d.contacts[to].Ticket
+	}
+	_, err = d.client.AppendEntry(ctx, d.key, recipient.Inbox, sealed, ticket)
+	return err
+}
+
+// receive passes each waiting message to show, at least once. It discards those that no current device of their account has sent.
+func (d *device) receive(ctx context.Context, show func(message) error) error {
+	entries, err := d.client.ListEntries(ctx, d.getInbox())
+	for _, entry := range entries {
+		var m message
+		sender := new(pollen.Account)
+		if d.secret.open(entry, &m) == nil && m.From.IsAccount() {
+			sender, err = d.client.GetAccount(ctx, m.From)
+		}
+		if errors.Is(err, pollen.ErrNotFound) {
+			err = nil
+		} else if err == nil && slices.Contains(sender.Devices, entry.Sender) {
+			err = show(m)
+		}
+		if err == nil {
+			err = d.client.AcknowledgeEntries(ctx, d.getInboxKey(), inboxName, entry.ID)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (d *device) publishPresence(ctx context.Context, state string) error {
+	value := d.secret.derive("presence").encrypt(state)
+	_, err := d.client.Put(ctx, d.key, "presence", value, pollen.InAccount(d.account), pollen.WithLifetime(presenceLifetime))
+	return err
+}
+
+// readPresence interprets a result of Get or Watch for the name "presence" of a contact.
+func (d *device) readPresence(result pollen.Result) (state string) {
+	if result.Err != nil || d.contacts[result.Address.Owner].PresenceKey.decrypt(result.Record.Value, &state) != nil {
+		return "offline"
+	}
+	return state
+}
+
+func (d *device) shareFile(ctx context.Context, to pollen.Owner, name string, content []byte) error {
+	key := generateSecret()
+	address, err := d.client.PutLargeValue(ctx, d.key, bytes.NewReader(key.encrypt(content)), nil, pollen.WithLifetime(fileLifetime))
+	if err != nil {
+		return err
+	}
+	return d.send(ctx, to, message{Text: name, File: &address, FileKey: key})
+}
+
+func (d *device) openFile(ctx context.Context, m message) (content []byte, err error) {
+	var encrypted bytes.Buffer
+	err = d.client.GetLargeValue(ctx, *m.File, &encrypted)
+	if err == nil {
+		err = m.FileKey.decrypt(encrypted.Bytes(), &content)
+	}
+	return content, err
+}
