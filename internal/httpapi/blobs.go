@@ -17,7 +17,10 @@ func (a *peerAPI) getBlob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found, err := a.client.GetBlobAt(r.Context(), address)
-	return writeValue(w, r, found, err)
+	if err != nil {
+		return err
+	}
+	return writeValue(w, r, found, nil)
 }
 
 func (a *peerAPI) postOwnBlob(w http.ResponseWriter, r *http.Request) error {

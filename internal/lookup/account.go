@@ -106,7 +106,7 @@ func (c *Client) WatchAddress(owner identity.ID, name string, hasEnded func() bo
 	cancelName := c.WatchUntil(key, hasEnded, func(result GetResult) {
 		w.latest = &result
 		if cancelControl == nil && !errors.Is(result.Err, ErrQuota) {
-			cancelControl = c.watches.Add(record.MaskItem(key), hasEnded, func(watch.Result) { w.review() })
+			cancelControl = c.watches.AddAuxiliary(record.MaskItem(key), hasEnded, func(watch.Result) { w.review() })
 		}
 		w.review()
 	})

@@ -55,7 +55,7 @@ func TestRangeStaysFlatForAYearOfMessages(t *testing.T) {
 	t.Logf("%d blobs written, %d live, at most %d stored", blobCount, liveCount, maxCount)
 }
 
-func TestGroupForgetsExpiredBlobsAcrossHandoffsAndRefusesThem(t *testing.T) {
+func TestGroupForgetsExpiredBlobsAcrossHandoffsAndNeverStoresThemAgain(t *testing.T) {
 	slowtest.Skip(t)
 	c := cluster.Start(t, cluster.Options{PeerCount: 12, GroupSize: 7, AdjustTiming: []func(*ring.Timing){cluster.ShortenLists, cluster.DisableResizes}})
 	put := func(draft record.Record, lifetime time.Duration) (saved *record.Record, err error) {
@@ -89,5 +89,9 @@ func TestGroupForgetsExpiredBlobsAcrossHandoffsAndRefusesThem(t *testing.T) {
 		}
 	}
 	_, err = put(*blobs[0], 0)
-	require.ErrorIs(t, err, record.ErrInvalid)
+	require.NoError(t, err)
+	for _, peer := range c.Peers {
+		_, found := peer.Node.Groups.Store().Lookup(blobs[0].Key())
+		require.False(t, found)
+	}
 }

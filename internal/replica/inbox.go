@@ -5,12 +5,9 @@ import (
 	"pollen.example/pollen/internal/record"
 )
 
-// checkCollections returns the first refusal of checkCollection, or VoteSaved. It also refuses an obsolete blob.
+// checkCollections returns the first refusal of checkCollection, or VoteSaved.
 func (v *Replica) checkCollections(records []*record.Record) message.VoteStatus {
 	for _, r := range records {
-		if r.Kind == record.KindBlob && v.store.IsObsolete(r.Version()) {
-			return message.VoteInvalid
-		}
 		status := v.checkCollection(r, records)
 		if status != message.VoteSaved {
 			return status

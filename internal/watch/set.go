@@ -105,15 +105,8 @@ func NewSet(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Rout
 	}
 }
 
-// Count returns the number of calls to Add that are not cancelled, except those for the control record of an account.
+// Count returns the number of calls to Add that are not cancelled.
 func (s *Set) Count() int { return s.listenerCount }
-
-func countKey(key keyspace.Key) int {
-	if record.IsControlKey(key) {
-		return 0
-	}
-	return 1
-}
 
 // Add passes the state of key and its changes to onChange. hasEnded, which may be nil, is for RemoveEnded.
 func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result)) env.Cancel {
@@ -125,10 +118,19 @@ func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result))
 		w = &watch{set: s, key: key, verifiedAt: s.env.Now()}
 		s.watches, s.byKey[key] = append(s.watches, w), w
 	}
-	s.listenerCount += countKey(key)
+	s.listenerCount++
 	w.listeners = append(w.listeners, added)
 	w.schedulePoll(0)
 	return func() { s.removeListener(w, added) }
+}
+
+// AddAuxiliary is Add for a key that another watch depends on. Count leaves it out.
+func (s *Set) AddAuxiliary(key keyspace.Key, hasEnded func() bool, onChange func(Result)) env.Cancel {
+	cancel := s.Add(key, hasEnded, onChange)
+	listeners := s.byKey[key].listeners
+	listeners[len(listeners)-1].isAuxiliary = true
+	s.listenerCount--
+	return cancel
 }
 
 // RemoveEnded cancels each call of Add whose hasEnded returns true.
@@ -147,7 +149,9 @@ func (s *Set) removeListener(w *watch, removed *listener) {
 	if index < 0 {
 		return
 	}
-	s.listenerCount -= countKey(w.key)
+	if !removed.isAuxiliary {
+		s.listenerCount--
+	}
 	if w.listeners = slices.Delete(w.listeners, index, index+1); len(w.listeners) > 0 {
 		return
 	}

@@ -56,8 +56,9 @@ type watch struct {
 
 // listener is one call of Set.Add.
 type listener struct {
-	onChange func(Result)
-	hasEnded func() bool
+	onChange    func(Result)
+	hasEnded    func() bool
+	isAuxiliary bool
 	// state describes the latest result. hasRead is set once a read that began after Add has succeeded.
 	state   listenerState
 	hasRead bool
