@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/inbox"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/message"
@@ -168,6 +169,18 @@ func (r *recorder) exerciseBurst() {
 	r.RunFor(lookup.DefaultTimeout)
 }
 
+// exerciseInbox lists an entry that the reader has to fetch.
+func (r *recorder) exerciseInbox() {
+	peer, owner := r.Peers[0], cluster.OwnerKey
+	inboxes := &inbox.Client{Env: peer.Host, Lookup: peer.Client, NetworkID: r.Parameters.ID}
+	inboxes.Create(owner, "inbox", record.InboxLimits{StrangerCapacity: 1}, 0, func(err error) { require.NoError(r.T, err) })
+	r.RunFor(lookup.DefaultTimeout)
+	inboxes.Append(inbox.Append{Owner: owner.ID(), Name: "inbox", Sender: owner}, func(_ record.ItemID, err error) { require.NoError(r.T, err) })
+	r.RunFor(lookup.DefaultTimeout)
+	inboxes.List(owner.ID(), "inbox", 0, func(entries []inbox.Entry, _ error) { require.Len(r.T, entries, 1) })
+	r.RunFor(lookup.DefaultTimeout)
+}
+
 // exerciseDirectory sends the requests that only the clients of a large ring need.
 func (r *recorder) exerciseDirectory() {
 	member := ring.Contact{ID: r.Peers[1].Key.ID(), Address: r.Peers[1].Host.Address()}
@@ -252,6 +265,7 @@ func TestDelayedDuplicatesOfEveryRequestChangeNothing(t *testing.T) {
 	}))
 	r.exerciseLookups()
 	r.exerciseBurst()
+	r.exerciseInbox()
 	r.exerciseDirectory()
 	r.exerciseWatchChecks()
 	r.exerciseDivergentHandoff()
