@@ -33,10 +33,12 @@ const (
 	MaxReadEntries = 6
 	// AbbreviatedKeySize is the length, in bytes, by which a Round names a key that its leader stores.
 	AbbreviatedKeySize = 8
+	// Only the first MaxPooledEntries members among the entries of a pooled read work for it.
+	MaxPooledEntries = 3
 	// MaxHold limits the time for which a read waits for others to share its round.
 	MaxHold = 600 * time.Millisecond
-	// FullShare is the RelayedResults.Share of a leader that accepts every read.
-	FullShare = 255
+	// FullShare is the share of a leader that accepts every read.
+	FullShare = 127
 )
 
 const (
@@ -253,16 +255,19 @@ func (r *RelayedResult) Code(c *wire.Codec) {
 	wire.Optional(c, &r.Result)
 }
 
+// Shares are the parts of the near and of the pooled reads, out of FullShare, that a leader accepts.
+type Shares struct{ Near, Pooled uint8 }
+
 // RelayedResults is a one-way message from a leader to an entry.
 type RelayedResults struct {
-	// Share is the part of all reads, out of FullShare, that the sender accepts.
-	Share   uint8
+	Shares  Shares
 	Results []RelayedResult
 }
 
 // Code implements wire.Value.
 func (m *RelayedResults) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Share)
+	wire.Uint(c, &m.Shares.Near)
+	wire.Uint(c, &m.Shares.Pooled)
 	wire.Slice(c, &m.Results, MaxRoundReads)
 }
 

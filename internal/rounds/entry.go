@@ -95,6 +95,9 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 		s.leadRead(read, 0)
 		return
 	}
+	if len(m.Entries) > 1 {
+		s.countReads(&s.load.entryDemand, read.config, 1)
+	}
 	for _, id := range m.Entries {
 		slot := slices.IndexFunc(read.config.Members, func(member ring.Member) bool { return message.ShortenID(member.ID) == id })
 		if slot >= 0 {
@@ -104,24 +107,31 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 	s.routeRead(read)
 }
 
-// routeRead passes read to the first of the most trusted candidates that has the capacity.
+// routeRead passes read to the most trusted of its entries if that has the capacity, and else pools it.
 func (s *Server) routeRead(read *servedRead) {
 	levels := s.rateCandidates(read.config)
-	offerRead := func(slots []int) bool {
-		slots = slices.Clone(slots)
-		slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(levels[a], levels[b]) })
-		return slices.ContainsFunc(slots, func(slot int) bool {
-			return (levels[slot] < suspected || read.isPooled || read.config.Members[slot].ID == s.transport.Self()) && s.offerRead(read, slot)
-		})
-	}
-	if !read.isPooled && !s.shouldPool(read) && offerRead(read.entries) {
-		return
+	compareTrust := func(a, b int) int { return cmp.Compare(levels[a], levels[b]) }
+	if !read.isPooled && len(read.entries) > 0 && !s.shouldPool(read) {
+		nearest := slices.MinFunc(read.entries, compareTrust)
+		if levels[nearest] < suspected && s.offerRead(read, nearest) {
+			return
+		}
 	}
 	read.isPooled = true
-	if !offerRead(slices.Collect(read.config.Monitors().All())) {
-		// The admission of the read has shown that the local queues are short enough.
-		s.leadRead(read, s.computeHold())
+	if slices.Index(read.entries, read.config.FindSlot(s.transport.Self())) >= message.MaxPooledEntries {
+		return
 	}
+	// Clients prefer the first monitors as entries, so the last ones have the upload to spare.
+	candidates := slices.Collect(read.config.Monitors().All())
+	slices.Reverse(candidates)
+	slices.SortStableFunc(candidates, compareTrust)
+	for _, slot := range candidates {
+		if levels[slot] <= max(accusedOnce, levels[candidates[0]]) && s.offerRead(read, slot) {
+			return
+		}
+	}
+	// The admission of the read has shown that the local queues are short enough.
+	s.leadRead(read, s.computeHold())
 }
 
 // offerRead makes the member in slot the leader of read unless it lacks the capacity, and reports whether it has.
@@ -129,7 +139,7 @@ func (s *Server) offerRead(read *servedRead, slot int) bool {
 	id := read.config.Members[slot].ID
 	switch {
 	case id == s.transport.Self():
-		if !s.acceptsRead(read) {
+		if !s.acceptsRead(read, read.isPooled) {
 			return false
 		}
 		s.leadRead(read, s.selectHold(read.isPooled))

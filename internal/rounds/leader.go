@@ -54,9 +54,8 @@ func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead)
 	}
 }
 
-// admitRelayedRead declines a near read in a busy group, so that its entry leads a round and learns the utilization.
 func (s *Server) admitRelayedRead(request *rpc.Request, read *servedRead, m *message.RelayedRead) bool {
-	return (m.IsPooled || !s.shouldPool(read)) && s.acceptsRead(read) &&
+	return s.acceptsRead(read, m.IsPooled) &&
 		request.Admit(overload.Work{Class: overload.ClassRead, Bytes: keyCost * len(m.Keys)})
 }
 
@@ -134,7 +133,7 @@ func (s *Server) sendResults(entry ring.Contact, answers []message.RelayedResult
 				break
 			}
 		}
-		s.transport.Send(entry, &message.RelayedResults{Share: s.getShare(), Results: slices.Clone(answers[:count])})
+		s.transport.Send(entry, &message.RelayedResults{Shares: s.getShares(), Results: slices.Clone(answers[:count])})
 		answers = answers[count:]
 	}
 }

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,12 +10,13 @@ import (
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/ring"
 )
 
 const (
 	// BusyHold is the time for which a pooled read waits for others in a busy group. It rises to message.MaxHold between
 	// these utilizations, where the alternative is a longer wait for the processors.
-	BusyHold                         = 200 * time.Millisecond
+	BusyHold                         = 250 * time.Millisecond
 	highUtilization, fullUtilization = 0.75, 0.95
 	// viewMargin is the utilization by which the view of a leader may exceed that of an entry.
 	viewMargin = 0.1
@@ -22,12 +24,17 @@ const (
 	// reaches BusyHold at busyUtilization, well before queues grow.
 	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.4
 	// The hold also rises between these utilizations of the leader's uplink. The leader accepts fewer reads above targetUpload.
-	idleUpload, busyUpload, targetUpload = 0.2, 0.45, 0.6
+	idleUpload, busyUpload, targetUpload = 0.1, 0.35, 0.7
+	// Between these utilizations of its uplink, an entry stops leading near reads.
+	minNearUpload, maxNearUpload = 0.4, 0.55
+	// memberCost is in bytes, and includes the replies to the client. demandWindow is the time constant of the demand.
+	memberCost, demandWindow = 170, 4 * time.Second
+	// entryShare is the part of the reads of a group that its busiest entry gets.
+	entryShare = 0.45
 	// reportLifetime is how long the reports of one round stand for the group.
 	reportLifetime = time.Minute
-	// The accepted share changes once in shareInterval, and rises by at least shareStep.
-	shareInterval = 250 * time.Millisecond
-	shareStep     = 1.0 / 32
+	// The accepted share changes once in shareInterval. At minShare a leader accepts nothing, because its rounds would be too small.
+	shareInterval, minShare = 250 * time.Millisecond, 0.1
 	// maxLeaderQueue is the upload queue at which a leader declines every read.
 	maxLeaderQueue = 100 * time.Millisecond
 )
@@ -37,6 +44,8 @@ type loadState struct {
 	// groupUtilization is the median of the reports in the round that ended at reportedAt.
 	groupUtilization float64
 	reportedAt       time.Duration
+	// roundDemand counts the reads of rounds, and entryDemand those of clients.
+	roundDemand, entryDemand demandMeter
 	// share is the part of all reads that the local peer leads if it is asked to.
 	share      float64
 	adjustedAt time.Duration
@@ -73,12 +82,38 @@ func drawShare(read *servedRead, salt identity.ID) float64 {
 
 // shouldPool reports whether the group is too busy to give read a round of its own. Entries with similar views agree on most reads.
 func (s *Server) shouldPool(read *servedRead) bool {
-	return drawShare(read, identity.ID{}) < computeRamp(s.getGroupUtilization(), idleUtilization, pooledUtilization)
+	return drawShare(read, identity.ID{}) < s.getPooledShare()
+}
+
+func (s *Server) getPooledShare() float64 {
+	return computeRamp(max(s.getGroupUtilization(), s.getDemand()), idleUtilization, pooledUtilization)
+}
+
+// demandMeter is an exponential average of the utilization that the monitors' uplinks would have if no read shared its round.
+type demandMeter struct {
+	utilization float64
+	updatedAt   time.Duration
+}
+
+func (m *demandMeter) getUtilization(now time.Duration) float64 {
+	m.utilization, m.updatedAt = m.utilization*math.Exp(-float64(now-m.updatedAt)/float64(demandWindow)), now
+	return m.utilization
+}
+
+// countReads adds reads of config to meter.
+func (s *Server) countReads(meter *demandMeter, config *ring.Config, readCount int) {
+	capacity := max(float64(config.Monitors().Count()*s.transport.GetUploadRate()), 1)
+	meter.utilization = meter.getUtilization(s.env.Now()) + float64(readCount*config.Size()*memberCost)/capacity/demandWindow.Seconds()
+}
+
+// getDemand counts the reads in rounds. Few rounds ask a slow member, which extrapolates from the reads of its own clients.
+func (s *Server) getDemand() float64 {
+	return max(s.load.roundDemand.getUtilization(s.env.Now()), s.load.entryDemand.getUtilization(s.env.Now())/entryShare)
 }
 
 // computeHold returns how long a pooled read waits for others.
 func (s *Server) computeHold() time.Duration {
-	ofGroup := computeRamp(s.getGroupUtilization(), idleUtilization, busyUtilization)
+	ofGroup := computeRamp(max(s.getGroupUtilization(), s.getDemand()), idleUtilization, busyUtilization)
 	ofUplink := computeRamp(s.transport.GetUploadUtilization(), idleUpload, busyUpload)
 	return time.Duration(max(ofGroup, ofUplink)*float64(BusyHold)) + computeExtraHold(s.getGroupUtilization())
 }
@@ -92,26 +127,35 @@ func (s *Server) computeHoldLimit() time.Duration {
 	return BusyHold + computeExtraHold(s.getGroupUtilization()+viewMargin)
 }
 
-// getShare returns the RelayedResults.Share of the local peer, which steers its upload to targetUpload.
-func (s *Server) getShare() uint8 {
+// getShares returns the parts of the reads that the local peer leads. That of the pooled ones steers its upload to targetUpload.
+func (s *Server) getShares() message.Shares {
 	l, now := &s.load, s.env.Now()
 	if stepCount := (now - l.adjustedAt) / shareInterval; stepCount > 0 {
 		l.adjustedAt = now
-		if upload := s.transport.GetUploadUtilization(); upload > targetUpload {
-			l.share *= max(targetUpload/upload, 0.5)
-		} else {
-			l.share = min(l.share+float64(stepCount)*shareStep*(1+4*(targetUpload-upload)), 1)
+		// The measured utilization lags by seconds, so a full correction in each step would oscillate.
+		factor := math.Pow(targetUpload/max(s.transport.GetUploadUtilization(), targetUpload/4), float64(min(stepCount, 16))/4)
+		if s.transport.GetQueueDelay() >= maxLeaderQueue {
+			factor = min(factor, 1) * 0.8
 		}
+		l.share = min(max(l.share*factor, minShare), 1)
 	}
-	return uint8(l.share * message.FullShare)
+	nearShare := 1 - max(s.getPooledShare(), computeRamp(s.transport.GetUploadUtilization(), minNearUpload, maxNearUpload))
+	shares := message.Shares{Near: uint8(nearShare * message.FullShare)}
+	if l.share > minShare {
+		shares.Pooled = uint8(l.share * message.FullShare)
+	}
+	return shares
 }
 
-// isInShare reports whether leader accepts read while it advertises share.
-func isInShare(read *servedRead, leader identity.ID, share uint8) bool {
-	return drawShare(read, leader)*message.FullShare < float64(share)
+// isInShare reports whether leader accepts read while it advertises shares. It drops the near reads in the order in which entries pool them.
+func isInShare(read *servedRead, leader identity.ID, shares message.Shares, isPooled bool) bool {
+	if isPooled {
+		return drawShare(read, leader)*message.FullShare < float64(shares.Pooled)
+	}
+	return (1-drawShare(read, identity.ID{}))*message.FullShare <= float64(shares.Near)
 }
 
 // acceptsRead reports whether the local peer has the capacity to lead read.
-func (s *Server) acceptsRead(read *servedRead) bool {
-	return isInShare(read, s.transport.Self(), s.getShare()) && s.transport.GetQueueDelay() < maxLeaderQueue
+func (s *Server) acceptsRead(read *servedRead, isPooled bool) bool {
+	return isInShare(read, s.transport.Self(), s.getShares(), isPooled) && s.transport.GetQueueDelay() < maxLeaderQueue
 }

@@ -20,6 +20,9 @@ func (s *Server) handleRound(request *rpc.Request, m *message.Round) {
 		request.Reply(&message.RoundReply{NeedsKeys: true})
 		return
 	}
+	if config := s.voter.SelectConfig(subjects[0].Keys[0], m.Ref); config != nil {
+		s.countReads(&s.load.roundDemand, config, len(subjects))
+	}
 	votes := make([][]message.Vote, len(subjects))
 	for index := range subjects {
 		votes[index] = s.castVotes(&subjects[index], m.Ref)

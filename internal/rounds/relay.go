@@ -45,7 +45,7 @@ type relayKey struct {
 // mayAccept reports whether read is in the share that the leader id has recently advertised.
 func (s *Server) mayAccept(read *servedRead, id identity.ID) bool {
 	state := &s.openPeer(id).asLeader
-	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read, id, state.share)
+	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read, id, state.shares, read.isPooled)
 }
 
 func (s *Server) relayRead(read *servedRead, slot int) {
@@ -126,7 +126,7 @@ func (s *Server) handleRelayedResults(request *rpc.Request, m *message.RelayedRe
 			continue
 		}
 		state := &s.openPeer(request.From).asLeader
-		state.share, state.advertisedAt = m.Share, s.env.Now()
+		state.shares, state.advertisedAt = m.Shares, s.env.Now()
 		if answer.Result == nil {
 			s.handleDecline(r)
 		} else {

@@ -60,6 +60,7 @@ func (s *Server) startRound(reads []*servedRead) {
 	}
 	r.hedger = fanout.NewHedger(s.env, s.transport, r.advance)
 	r.buildRequests()
+	s.countReads(&s.load.roundDemand, config, len(reads))
 	self := config.FindSlot(s.transport.Self())
 	if self >= 0 && !reads[0].skipped.Has(self) {
 		r.addVotes(self, &message.RoundReply{UtilizationPercent: uint8(100 * s.getOwnUtilization()), Authenticator: s.signer.Authenticate(r.items)})

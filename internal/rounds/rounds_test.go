@@ -196,7 +196,8 @@ func TestEntriesPassOverAFaultyLeader(t *testing.T) {
 func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 	g := startGroup(t)
 	setUtilization(g.members, 0.5)
-	accusation := &message.Accusation{Ref: g.proof.Config().Ref, Leader: g.members[0].Endpoint.Self(), Seconds: 60}
+	const first, second = ring.MaxMonitors - 1, ring.MaxMonitors - 2
+	accusation := &message.Accusation{Ref: g.proof.Config().Ref, Leader: g.members[first].Endpoint.Self(), Seconds: 60}
 	sendAccusation := func(accuser *static.Peer) {
 		for slot := range g.proof.Config().Monitors().All() {
 			accuser.Endpoint.Send(g.proof.Config().Contact(slot), accusation)
@@ -209,13 +210,13 @@ func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 		return static.CountSent(g.members[slot:slot+1], "round") - before
 	}
 	sendAccusation(g.addReader())
-	require.NotZero(t, countRounds(0), "a client has no say")
+	require.NotZero(t, countRounds(first), "a client has no say")
 	sendAccusation(g.members[10])
-	require.Zero(t, countRounds(0))
+	require.Zero(t, countRounds(first))
 	// A monitor can displace only one leader.
-	accusation.Leader = g.members[1].Endpoint.Self()
+	accusation.Leader = g.members[second].Endpoint.Self()
 	sendAccusation(g.members[10])
-	require.NotZero(t, countRounds(0))
+	require.NotZero(t, countRounds(first))
 	require.Equal(t, 2, g.countLeaders())
 }
 

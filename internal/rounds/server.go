@@ -5,7 +5,7 @@
 // one round. There is no election: entries that disagree only cause a further round.
 //
 // A read is near or pooled. The candidates for the leader of a near read are its entries, and its round starts at once.
-// Those of a pooled read are the monitors in slot order, so the reads of all clients meet, and the leader holds them for a time.
+// Those of a pooled read are the monitors in one order, so the reads of all clients meet, and the leader holds them for a time.
 // The share of pooled reads and that time follow the utilization that the members report. Each leader accepts the share
 // of the reads that its uplink can carry, and the rest goes to the next candidate.
 //

@@ -36,7 +36,7 @@ type leaderState struct {
 	// suspectedUntil follows a local observation. suspicionCount also counts accusations, of which the last ends at clearedAt.
 	suspectedUntil, clearedAt          time.Duration
 	suspicionCount                     int
-	share                              uint8
+	shares                             message.Shares
 	advertisedAt, pingedAt, repeatedAt time.Duration
 }
 
@@ -46,8 +46,23 @@ type accusation struct {
 	until   time.Duration
 }
 
-// rateCandidates returns the distrust of each slot of config.
-func (s *Server) rateCandidates(config *ring.Config) (levels [ring.MaxGroupSize]distrust) {
+// rateCandidates returns the distrust of each slot of config. A suspected monitor has no say, so it cannot retaliate.
+func (s *Server) rateCandidates(config *ring.Config) [ring.MaxGroupSize]distrust {
+	monitors := config.Monitors()
+	levels, credible := s.countAccusations(config, monitors), monitors
+	for slot := range monitors.All() {
+		if levels[slot] == suspected {
+			credible = credible.Without(slot)
+		}
+	}
+	if credible == monitors {
+		return levels
+	}
+	return s.countAccusations(config, credible)
+}
+
+// countAccusations combines the local suspicions with the accusations of the monitors in accusers.
+func (s *Server) countAccusations(config *ring.Config, accusers ring.Slots) (levels [ring.MaxGroupSize]distrust) {
 	now := s.env.Now()
 	for slot := range config.Monitors().All() {
 		state, _ := s.peers.Peek(config.Members[slot].ID)
@@ -57,7 +72,7 @@ func (s *Server) rateCandidates(config *ring.Config) (levels [ring.MaxGroupSize]
 		if now < state.asLeader.suspectedUntil {
 			levels[slot] = suspected
 		}
-		if now >= state.accusation.until {
+		if now >= state.accusation.until || !accusers.Has(slot) {
 			continue
 		}
 		if accused := config.FindSlot(state.accusation.accused); accused >= 0 {
@@ -109,7 +124,7 @@ func (s *Server) suspectLeader(r *relay, duration time.Duration) {
 	if now+duration <= state.suspectedUntil+minSuspicion && now < state.suspectedUntil {
 		return
 	}
-	isKnown := now+duration/2 < state.clearedAt && s.rateCandidates(config)[r.slot] != trusted
+	isKnown := now+duration/2 < state.clearedAt && now >= state.suspectedUntil && s.rateCandidates(config)[r.slot] == suspected
 	state.noteSuspicion(now, duration)
 	state.suspectedUntil, state.score = now+duration, suspectScore/2.0
 	if isKnown {

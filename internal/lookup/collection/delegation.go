@@ -20,13 +20,15 @@ const (
 	// roundTimeout is how long a delegation waits for a result, besides the round trip to its entry and the hold.
 	roundTimeout = 450 * time.Millisecond
 	// assumedHold applies until two entries have named theirs.
-	assumedHold = 200 * time.Millisecond
+	assumedHold = 250 * time.Millisecond
 	// silenceTimeout replaces both while no entry has answered, because the cause may be a queue.
 	silenceTimeout = 1200 * time.Millisecond
 	// maxReplacements limits the entries that a delegation adds for silent ones and former members.
 	maxReplacements = 4
 	// levelStep is what each further attempt subtracts from the level of a read, so it looks for a short queue first.
 	levelStep = 48
+	// A retry after invalid votes asks for forgerMargin more than it needs, because further members may forge theirs.
+	forgerMargin = 2
 	// maxResults limits the results that one entry may present: one without a quorum from its leader, and two of its own.
 	maxResults = 3
 )
@@ -75,6 +77,8 @@ type entryExchange struct {
 	hold                          time.Duration
 	isMember, hasNewer            bool
 	hasDelivered, hasInvalidVotes bool
+	// hasWithheld says that the entry has not supplied the route in time.
+	hasWithheld bool
 	// isClosed says that the entry will send no further result, and isRefused that overload is the reason.
 	isClosed, isRefused bool
 }
@@ -127,9 +131,12 @@ func (d *delegation) buildRequest() {
 	config := first.target.Config()
 	m.Ref, skipped = config.Ref, skipped&config.AllSlots()
 	voteCount := config.Quorum() - useful.Count()
-	if voteCount <= 0 {
+	switch {
+	case voteCount <= 0:
 		// The record of the useful votes is missing, so all others must vote.
 		voteCount = config.Quorum()
+	case first.target.suspected != 0:
+		voteCount = max(min(voteCount+forgerMargin, config.Size()-skipped.Count()), voteCount)
 	}
 	if first.sendsProbes() {
 		m.Skipped = config.AllSlots() &^ first.chooseProbedMembers(config.AllSlots()&^skipped)
@@ -153,7 +160,7 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 	d.request.Entries = nil
 	for index, e := range d.entries {
 		// A silent entry may only be far away, and be leading already.
-		isCandidate := index >= firstIndex || e.isWorking() || e.answeredAt == 0 && d.width > 1
+		isCandidate := index >= firstIndex || e.isWorking() && !e.hasInvalidVotes || e.answeredAt == 0 && d.width > 1
 		if isCandidate && !d.leadsItself && len(d.request.Entries) < message.MaxReadEntries {
 			d.request.Entries = append(d.request.Entries, message.ShortenID(e.ID))
 		}
@@ -335,8 +342,12 @@ func (d *delegation) advance() {
 // replaceEntries keeps width entries working. A refusal shows an overload, which further requests would prolong.
 func (d *delegation) replaceEntries() {
 	missingCount, mayBeDistant := d.width, d.width > 2
+	if d.isAnswered() && d.findLowestHold() > 0 {
+		missingCount = min(d.width, message.MaxPooledEntries)
+	}
 	for _, e := range d.entries {
 		switch {
+		case e.hasWithheld && d.findLowestHold() == 0 || e.hasInvalidVotes:
 		case e.isWorking() || e.isRefused:
 			missingCount--
 		case mayBeDistant && e.answeredAt == 0 && !d.isKnownStranger(e):

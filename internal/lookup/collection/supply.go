@@ -3,6 +3,7 @@ package collection
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -17,6 +18,9 @@ func (d *delegation) requestSupplies() {
 	if d.supplyWait.IsPending() {
 		return
 	}
+	for _, e := range d.entries {
+		e.hasWithheld = e.supplyCount > 0 && e.isMember && d.needsRoute(e) && d.collector.router.FindRoute(d.request.Keys[0]) == nil
+	}
 	sources := slices.DeleteFunc(slices.Clone(d.entries), func(e *entryExchange) bool {
 		// An entry that has delivered since may have lost the first request.
 		mayAsk := e.supplyCount == 0 || e.supplyCount == 1 && e.unverified != nil
@@ -25,15 +29,16 @@ func (d *delegation) requestSupplies() {
 	slices.SortStableFunc(sources, func(a, b *entryExchange) int {
 		return cmp.Or(cmp.Compare(a.supplyCount, b.supplyCount), cmp.Compare(a.answeredAt, b.answeredAt))
 	})
-	count := 2
-	if d.supplyWait == nil || d.collector.transport.GetLoadDelay() > rpc.TimeoutMargin {
+	// A held read has the time to ask one entry after another.
+	count, hold := 2, d.findLowestHold()
+	if d.supplyWait == nil || hold > 0 || d.collector.transport.GetLoadDelay() > rpc.TimeoutMargin {
 		count = 1
 	}
 	sources = sources[:min(count, len(sources))]
 	if len(sources) == 0 {
 		return
 	}
-	d.supplyWait = d.hedger.Add(d.estimateReplyTime(sources[len(sources)-1]))
+	d.supplyWait = d.hedger.Add(d.estimateReplyTime(sources[len(sources)-1]) + max(hold/2-d.slack, 0))
 	for _, e := range sources {
 		if e.supplyCount++; d.needsRoute(e) {
 			d.requestRoute(e, new(e.ref))
@@ -42,6 +47,16 @@ func (d *delegation) requestSupplies() {
 			d.askEntry(e, true)
 		}
 	}
+}
+
+func (d *delegation) findLowestHold() time.Duration {
+	lowest := message.MaxHold
+	for _, e := range d.entries {
+		if e.isMember {
+			lowest = min(lowest, e.hold)
+		}
+	}
+	return lowest
 }
 
 // needsRoute reports whether e has named a configuration that is worth fetching.

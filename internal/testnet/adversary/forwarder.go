@@ -30,6 +30,8 @@ func init() {
 	registerResultTactic("rollback", "filtered_result", omitCommonVotes)
 	registerTactic(tactic{strategy: "deny_existence", name: "empty_ack", occasion: "shared read", onReply: withholdValues})
 	registerTactic(tactic{strategy: "misroute", name: "false_ack", occasion: "shared read", onReply: falsifyAck})
+	registerTactic(tactic{strategy: "misroute", name: "accused_leader", occasion: "accusation", isOneWay: true, onRequest: accuseInReturn, onSend: withholdAccusation})
+	registerTactic(tactic{strategy: "identity_grinding", name: "useless_rounds", occasion: "accusation", isOneWay: true, onRequest: ignoreAccusation})
 	registerTactic(tactic{strategy: "forge", name: "invalid_tag", occasion: "round", onReply: markRound(corruptTags)})
 	registerTactic(tactic{strategy: "delay", name: "false_utilization", occasion: "round", onReply: markRound(claimSaturation)})
 }
@@ -87,7 +89,7 @@ func attractReads(m message.Message) *message.RelayedResults {
 	if !isResults {
 		return nil
 	}
-	return &message.RelayedResults{Share: message.FullShare, Results: slices.Clone(results.Results)}
+	return &message.RelayedResults{Shares: message.Shares{Near: message.FullShare, Pooled: message.FullShare}, Results: slices.Clone(results.Results)}
 }
 
 func withholdResults(_ *Colluder, _ ring.Contact, m message.Message) bool {
@@ -194,4 +196,30 @@ func falsifyAck(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 		request.Reply(&falsified)
 	}
 	return isAck
+}
+
+// ignoreAccusation makes the colluder go on leading rounds that no entry waits for, which is a flood.
+func ignoreAccusation(_ *Colluder, request *rpc.Request) bool {
+	_, isAccusation := request.Message.(*message.Accusation)
+	return isAccusation
+}
+
+// accuseInReturn answers an accusation of the colluder with one of the accuser, for the longest time.
+func accuseInReturn(c *Colluder, request *rpc.Request) bool {
+	m, isAccusation := request.Message.(*message.Accusation)
+	if !isAccusation {
+		return false
+	}
+	if route := c.node.Router.FindRef(m.Ref); route != nil && m.Leader == c.key.ID() && !c.isColluder(request.From) {
+		for slot := range route.Monitors.All() {
+			c.transport.Send(route.Contact(slot), &message.Accusation{Ref: m.Ref, Leader: request.From, Seconds: math.MaxUint16})
+		}
+	}
+	c.dispatch(request)
+	return true
+}
+
+func withholdAccusation(_ *Colluder, _ ring.Contact, m message.Message) bool {
+	_, isAccusation := m.(*message.Accusation)
+	return isAccusation
 }
