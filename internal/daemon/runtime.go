@@ -12,9 +12,9 @@ const (
 	peerThreadCount = 1
 	// peerGCPercent trades some CPU for a smaller heap.
 	peerGCPercent = 50
-	// peerBallastSize adds 4 MiB to the allocations between two collections, which a small heap would otherwise need every
+	// peerBallastSize adds 2 MiB to the allocations between two collections, which a small heap would otherwise need every
 	// few seconds. A higher peerGCPercent would multiply large heaps too. See journal/peer-memory.md.
-	peerBallastSize = 8 << 20
+	peerBallastSize = 4 << 20
 	// supervisorGCPercent trades memory for fewer collections, each of which slows the event loop.
 	supervisorGCPercent = 200
 )
