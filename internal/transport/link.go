@@ -21,6 +21,8 @@ type link struct {
 	endpoint *Endpoint
 
 	lastReceived, lastSent time.Duration
+	// usedAt is the time of the latest lookup in the linkTable.
+	usedAt time.Duration
 	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
 	knewLinkAt time.Duration
 	rtt        rttEstimate
@@ -82,7 +84,10 @@ func newLinkTable(endpoint *Endpoint, deriveKeys func(identity.ID) (packet.Keys,
 
 // find returns the cached link to id, or nil.
 func (t *linkTable) find(id identity.ID) *link {
-	peer, _ := t.byID.Get(id)
+	peer, found := t.byID.Get(id)
+	if found {
+		peer.usedAt = t.endpoint.env.Now()
+	}
 	return peer
 }
 
@@ -98,6 +103,11 @@ func (t *linkTable) derive(id identity.ID) *link {
 func (t *linkTable) retain(peer *link) *link {
 	if cached := t.find(peer.id); cached != nil {
 		return cached
+	}
+	// A supervisor has a larger table, so that it knows each peer at its next renewal.
+	peer.usedAt = t.endpoint.env.Now()
+	if t.endpoint.maxLinks <= DefaultMaxLinks {
+		lru.RemoveIdle(t.byID, minRetainedCount, func(oldest *link) bool { return peer.usedAt-oldest.usedAt > maxIdleTime })
 	}
 	t.byID.Add(peer.id, peer)
 	if t.byLinkID[peer.keys.LinkID] == nil {
