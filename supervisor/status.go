@@ -85,7 +85,7 @@ type Group struct {
 
 // Admission describes the registry of peers.
 type Admission struct {
-	// PeerCount is the number of registered peers that answer.
+	// PeerCount is the number of registered peers that answer, in all shards. The other fields are about this supervisor.
 	PeerCount int `json:"peer_count"`
 	// Builds divides PeerCount, the most common build first.
 	Builds []Build `json:"builds"`

@@ -19,7 +19,7 @@ const (
 	heartbeatsPerEpoch = 3
 )
 
-// group emulates what the supervisor sees of a group: certified epochs and their announcements.
+// group emulates what the supervisors see of a group: certified epochs and their announcements.
 type group struct {
 	shard   *shard
 	proof   *ring.Proof
@@ -60,15 +60,25 @@ func (g *group) review() {
 	if len(g.proof.Steps) == 0 {
 		return
 	}
-	announcement, options := &message.Announcement{Proof: g.proof, ListNumber: g.listNumber}, rpc.CallOptions{Timeout: announcementTimeout}
 	for range announcerCount {
-		endpoint := g.members[g.shard.host.Random().IntN(len(g.members))].openEndpoint()
-		rpc.Call(endpoint, g.shard.network.Supervisor, announcement, options, func(assignment *message.Assignment, err error) {
-			if err == nil {
-				g.shard.acceptAssignment(assignment)
-			}
-		})
+		g.announce(g.members[g.shard.host.Random().IntN(len(g.members))], g.shard.network.RankSigners(g.proof.Config().Prefix))
 	}
+}
+
+// announce tries supervisors in turn, as a real member does.
+func (g *group) announce(member *peer, supervisors []ring.Contact) {
+	if len(supervisors) == 0 {
+		return
+	}
+	announcement, options := &message.Announcement{Proof: g.proof, ListNumber: g.listNumber}, rpc.CallOptions{Timeout: announcementTimeout}
+	rpc.Call(member.openEndpoint(), supervisors[0], announcement, options, func(assignment *message.Assignment, err error) {
+		remaining := supervisors[1:]
+		if err == nil {
+			g.shard.acceptAssignment(assignment)
+			remaining = slices.DeleteFunc(remaining, func(next ring.Contact) bool { return assignment.Signer == nil || next.ID != *assignment.Signer })
+		}
+		g.announce(member, remaining)
+	})
 }
 
 // changeEpoch certifies a configuration with the latest list and without the members that have crashed or whose term has ended.

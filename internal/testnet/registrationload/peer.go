@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
@@ -52,8 +53,15 @@ type peer struct {
 	mux      rpc.Mux
 	endpoint *transport.Endpoint
 	usedAt   time.Duration
-	// supervisorKeys outlast the endpoints. They are nil until their first use.
-	supervisorKeys *packet.Keys
+	// supervisors are those with which the peer registers.
+	supervisors ring.Shard
+	// supervisorKeys outlast the endpoints.
+	supervisorKeys []supervisorKeys
+}
+
+type supervisorKeys struct {
+	packet.Keys
+	index int
 }
 
 func (s *shard) addPeer() *peer {
@@ -77,6 +85,7 @@ func (s *shard) addRelays() {
 // joinPeer returns a new peer that has not started to register.
 func (s *shard) joinPeer() *peer {
 	p := s.addPeer()
+	p.supervisors = s.network.SelectShard(admission.GetShardKey(p.address.Addr()))
 	if p.Random().Float64() < relayedShare {
 		p.relay = s.relays[p.Random().IntN(len(s.relays))]
 		p.connectToRelay(p.relay, func() {})
@@ -86,7 +95,10 @@ func (s *shard) joinPeer() *peer {
 		request.Reply(&message.Ack{})
 	})
 	rpc.Handle(&p.mux, func(request *rpc.Request, _ *message.VoteProbe) {
-		request.Reply(&message.VoteProbeReply{CanRead: true, CanWrite: true, UnixMilliseconds: uint64(max(0, time.Now().UnixMilli()))})
+		request.Reply(&message.VoteProbeReply{
+			CanRead: true, CanWrite: true, UnixMilliseconds: uint64(max(0, time.Now().UnixMilli())),
+			UsesOtherSupervisors: !p.supervisors.Has(s.network.FindSupervisor(request.From)),
+		})
 	})
 	return p
 }
@@ -158,13 +170,15 @@ func (p *peer) openEndpoint() *transport.Endpoint {
 }
 
 func (p *peer) deriveKeys(id identity.ID) (packet.Keys, error) {
-	isSupervisor := id == p.shard.network.Supervisor.ID
-	if isSupervisor && p.supervisorKeys != nil {
-		return *p.supervisorKeys, nil
+	index := p.shard.network.FindSupervisor(id)
+	for _, cached := range p.supervisorKeys {
+		if cached.index == index {
+			return cached.Keys, nil
+		}
 	}
 	keys, err := packet.NewKeyDeriver(p.key, p.shard.network.ID).DeriveKeys(id)
-	if isSupervisor && err == nil {
-		p.supervisorKeys = &keys
+	if index >= 0 && err == nil {
+		p.supervisorKeys = append(p.supervisorKeys, supervisorKeys{keys, index})
 	}
 	return keys, err
 }
@@ -180,12 +194,13 @@ func (p *peer) receiveDatagram(from netip.AddrPort, datagram []byte) {
 	}
 }
 
-// findRelayTarget returns the running member of a group of p to which the supervisor asks it to relay datagram, or nil.
+// findRelayTarget returns the running member of a group of p to which a supervisor asks it to relay datagram, or nil.
 func (p *peer) findRelayTarget(from netip.AddrPort, datagram []byte) *peer {
-	supervisor := p.shard.network.Supervisor
-	if p.relay != nil || len(p.groups) == 0 || from != supervisor.Address {
+	if p.relay != nil || len(p.groups) == 0 || !p.shard.network.IsSupervisorAddress(from) {
 		return nil
 	}
+	supervisors := p.shard.network.ListSupervisors()
+	supervisor := supervisors[slices.IndexFunc(supervisors, func(contact ring.Contact) bool { return contact.Address == from })]
 	if header, _ := packet.ParseHeader(datagram); header.Form != packet.FormLong && header.Form != packet.FormShort {
 		return nil
 	}

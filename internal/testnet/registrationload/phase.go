@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/supervisor"
 )
 
@@ -18,7 +19,7 @@ const (
 	minRegisteredShare = 0.99
 )
 
-// Phase holds the supervisor's load from its start until every group has a list from it. Rates are per second.
+// Phase holds the measurements until every group has a new list.
 type Phase struct {
 	Name    string  `json:"name"`
 	Seconds float64 `json:"seconds"`
@@ -26,82 +27,87 @@ type Phase struct {
 	ListedCount int `json:"listed_count"`
 	// MaxListGapSeconds is the longest time between two lists of one group.
 	MaxListGapSeconds float64 `json:"max_list_gap_seconds"`
-	// OutageCount is the number of ranges for which the supervisor has recorded an outage. No emulated range has one.
+	// RegisteredShare is the lowest share of the online peers that one supervisor counts in all shards.
+	RegisteredShare float64 `json:"registered_share"`
+	// OutageCount is the most ranges for which one supervisor has recorded an outage. No emulated range has one.
 	OutageCount int `json:"outage_count"`
-	// MaxUnknownCount is the most ranges whose health was unknown at once, after their first probes were due.
+	// MaxUnknownCount is the most ranges whose health one supervisor did not know, after their first probes were due.
 	MaxUnknownCount int `json:"max_unknown_count"`
-	// DropCount and PeakDropRate count the datagrams that overflowed the supervisor's receive buffer.
-	DropCount    int     `json:"drop_count"`
-	PeakDropRate float64 `json:"peak_drop_rate"`
-	// PeakCores is the highest CPU usage in a sixtieth of a lease.
+	// MaxGeneratorLagMS shows whether the emulated peers were short of CPU time themselves.
+	MaxGeneratorLagMS int64 `json:"max_generator_lag_ms"`
+	// Supervisors has the load of each. That of one that does not run is zero.
+	Supervisors []Load `json:"supervisors"`
+
+	startedAt time.Time
+}
+
+// Load is what one supervisor uses in a phase. Rates are per second, and peaks are those of a sixtieth of a lease.
+type Load struct {
 	MeanCores        float64 `json:"mean_cores"`
 	PeakCores        float64 `json:"peak_cores"`
 	MaxResidentBytes uint64  `json:"max_resident_bytes"`
 	MaxStatusMS      int64   `json:"max_status_ms"`
-	// PeakDatagramRate counts both directions.
-	PeakDatagramRate      float64              `json:"peak_datagram_rate"`
-	PeakUploadRate        float64              `json:"peak_upload_bytes_rate"`
+	// PeakDatagramRate counts both directions. Like the next two, it omits the traffic between supervisors.
+	PeakDatagramRate float64 `json:"peak_datagram_rate"`
+	PeakUploadRate   float64 `json:"peak_upload_bytes_rate"`
+	PeakDownloadRate float64 `json:"peak_download_bytes_rate"`
+	// DropCount counts the datagrams that overflowed the receive buffer.
+	DropCount             int                  `json:"drop_count"`
 	Admission             supervisor.Admission `json:"admission"`
 	CountersignatureCount uint64               `json:"countersignature_count"`
-	EndorsementCount      int                  `json:"endorsement_count"`
-	// MaxUnendorsedCount is the most members of one group whose keys awaited an endorsement.
-	MaxUnendorsedCount int `json:"max_unendorsed_count"`
-	// MaxGeneratorLagMS shows whether the emulated peers were short of CPU time themselves.
-	MaxGeneratorLagMS int64 `json:"max_generator_lag_ms"`
 
-	startedAt  time.Time
 	cpuSeconds float64
+	// sampledAt is the time of the latest sample since the start of the phase, in seconds.
+	sampledAt float64
 }
 
-// runPhase starts a supervisor, and kills it once every group has a new list and the peers hold leases.
-func (g *generator) runPhase(ctx context.Context, name string) (Phase, error) {
-	phase, timing := Phase{Name: name, startedAt: time.Now()}, g.network.Timing
-	child, err := startSupervisor(ctx, g.options.Executable, g.options.Directory)
-	if err != nil {
-		return phase, err
-	}
-	defer child.kill()
-	g.visitShards(func(s *shard) { s.traffic.datagramCount = 0 }) // No supervisor has received them.
+// runPhase returns once every group has a new list and the peers hold leases.
+func (g *generator) runPhase(ctx context.Context, name string) (phase Phase, err error) {
+	phase = Phase{Name: name, Supervisors: make([]Load, len(g.supervisors)), startedAt: time.Now()}
+	g.visitShards(func(s *shard) { clear(s.traffic.supervisors[:]) }) // No supervisor may have received them.
+	timing := g.network.Timing
 	timeout := max(maxPhaseLists*timing.ListInterval, time.Minute)
 	for time.Since(phase.startedAt) < timeout && ctx.Err() == nil {
 		time.Sleep(timing.Lease / samplesPerLease)
-		if err = g.samplePhase(ctx, &phase, child); err != nil {
-			continue // The supervisor may still be starting.
+		g.sampleShards(&phase)
+		phase.RegisteredShare, err = 1, nil
+		for index, child := range g.supervisors {
+			if child.command != nil {
+				err = errors.Join(err, g.sampleSupervisor(ctx, &phase, index))
+				phase.RegisteredShare = min(phase.RegisteredShare, float64(phase.Supervisors[index].Admission.PeerCount)/float64(g.options.PeerCount))
+			}
+		}
+		if err != nil {
+			continue // A supervisor may still be starting.
 		}
 		g.options.OnProgress(phase)
-		if phase.ListedCount == g.groupCount && float64(phase.Admission.PeerCount) >= minRegisteredShare*float64(g.options.PeerCount) {
+		if phase.ListedCount == g.groupCount && phase.RegisteredShare >= minRegisteredShare {
 			return phase, nil
 		}
 	}
-	return phase, errors.Join(fmt.Errorf("phase %q did not end within %s: %d of %d groups have a list, %d peers are registered",
-		name, timeout, phase.ListedCount, g.groupCount, phase.Admission.PeerCount), err)
+	return phase, errors.Join(fmt.Errorf("phase %q did not end within %s: %d of %d groups have a list, a share of %.3f of the peers is registered",
+		name, timeout, phase.ListedCount, g.groupCount, phase.RegisteredShare), err)
 }
 
-func (g *generator) samplePhase(ctx context.Context, phase *Phase, child *supervisorProcess) error {
-	requestedAt := time.Now()
+func (g *generator) sampleSupervisor(ctx context.Context, phase *Phase, index int) error {
+	child, load, requestedAt := g.supervisors[index], &phase.Supervisors[index], time.Now()
 	status, err := child.getStatus(ctx)
-	if phase.MaxStatusMS = max(phase.MaxStatusMS, time.Since(requestedAt).Milliseconds()); err != nil {
-		return err
-	}
-	cpuSeconds, residentBytes, err := child.measureUsage()
+	load.MaxStatusMS = max(load.MaxStatusMS, time.Since(requestedAt).Milliseconds())
 	if err != nil {
 		return err
 	}
-	dropCount, err := countSocketDrops(g.network.Supervisor.Address)
-	if err != nil {
+	cpuSeconds, residentBytes, usageErr := child.measureUsage()
+	dropCount, dropErr := countSocketDrops(child.address)
+	if err := errors.Join(usageErr, dropErr); err != nil {
 		return err
 	}
-	interval := time.Since(phase.startedAt).Seconds() - phase.Seconds
-	datagramCount, uploadBytes := g.sampleShards(phase)
-	phase.Seconds += interval
-	phase.PeakCores = max(phase.PeakCores, (cpuSeconds-phase.cpuSeconds)/interval)
-	phase.cpuSeconds, phase.MeanCores = cpuSeconds, cpuSeconds/phase.Seconds
-	phase.MaxResidentBytes = max(phase.MaxResidentBytes, residentBytes)
-	phase.PeakDatagramRate = max(phase.PeakDatagramRate, float64(datagramCount)/interval)
-	phase.PeakUploadRate = max(phase.PeakUploadRate, float64(uploadBytes)/interval)
-	phase.PeakDropRate, phase.DropCount = max(phase.PeakDropRate, float64(dropCount-phase.DropCount)/interval), dropCount
+	now := time.Since(phase.startedAt).Seconds()
+	load.PeakCores = max(load.PeakCores, (cpuSeconds-child.cpuSeconds)/(now-load.sampledAt))
+	load.cpuSeconds, load.DropCount = load.cpuSeconds+cpuSeconds-child.cpuSeconds, load.DropCount+dropCount-child.dropCount
+	load.MeanCores, load.MaxResidentBytes = load.cpuSeconds/now, max(load.MaxResidentBytes, residentBytes)
+	load.Admission, load.CountersignatureCount = status.Admission, status.CountersignatureCount
+	child.cpuSeconds, child.dropCount, load.sampledAt = cpuSeconds, dropCount, now
 	phase.recordHealth(status.Groups, g.network.Timing.Heartbeat)
-	phase.Admission, phase.CountersignatureCount = status.Admission, status.CountersignatureCount
 	return nil
 }
 
@@ -118,8 +124,9 @@ func (p *Phase) recordHealth(groups []supervisor.Group, heartbeat time.Duration)
 	p.OutageCount, p.MaxUnknownCount = max(p.OutageCount, outageCount), max(p.MaxUnknownCount, unknownCount)
 }
 
-// sampleShards updates what the shards know of phase, and returns the traffic since the last call.
-func (g *generator) sampleShards(phase *Phase) (datagramCount, uploadBytes int) {
+// sampleShards adds what the shards have measured since the last call to phase.
+func (g *generator) sampleShards(phase *Phase) {
+	var totals [ring.MaxSupervisors]supervisorTraffic
 	phase.ListedCount = 0
 	g.visitShards(func(s *shard) {
 		for _, emulated := range s.groups {
@@ -129,10 +136,20 @@ func (g *generator) sampleShards(phase *Phase) (datagramCount, uploadBytes int) 
 		}
 		phase.MaxListGapSeconds = max(phase.MaxListGapSeconds, s.traffic.maxListGap.Seconds())
 		phase.MaxGeneratorLagMS = max(phase.MaxGeneratorLagMS, s.traffic.maxLag.Milliseconds())
-		phase.EndorsementCount += s.traffic.endorsementCount
-		phase.MaxUnendorsedCount = max(phase.MaxUnendorsedCount, s.traffic.maxUnendorsedCount)
-		datagramCount, uploadBytes = datagramCount+s.traffic.datagramCount, uploadBytes+s.traffic.receivedBytes
+		for index, counters := range s.traffic.supervisors {
+			totals[index].datagramCount += counters.datagramCount
+			totals[index].uploadBytes += counters.uploadBytes
+			totals[index].downloadBytes += counters.downloadBytes
+		}
 		s.traffic = traffic{}
 	})
-	return datagramCount, uploadBytes
+	interval := time.Since(phase.startedAt).Seconds() - phase.Seconds
+	phase.Seconds += interval
+	for index, child := range g.supervisors {
+		if load := &phase.Supervisors[index]; child.command != nil {
+			load.PeakDatagramRate = max(load.PeakDatagramRate, float64(totals[index].datagramCount)/interval)
+			load.PeakUploadRate = max(load.PeakUploadRate, float64(totals[index].uploadBytes)/interval)
+			load.PeakDownloadRate = max(load.PeakDownloadRate, float64(totals[index].downloadBytes)/interval)
+		}
+	}
 }

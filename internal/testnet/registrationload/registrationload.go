@@ -1,4 +1,4 @@
-// Package registrationload loads a real supervisor process with many emulated peers and groups, over
+// Package registrationload loads real supervisor processes with many emulated peers and groups, over
 // loopback UDP and in real time. It needs Linux, where all of 127.0.0.0/8 is local.
 package registrationload
 
@@ -13,7 +13,6 @@ import (
 	"pollen.example/pollen/internal/admission"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/ring"
 )
@@ -36,9 +35,10 @@ var ErrLateList = errors.New("candidate list is late")
 
 // Options configure Run.
 type Options struct {
-	// Executable is the pollen program, and Directory an empty data directory for it.
+	// Executable is the pollen program, and Directory an empty directory for the data of the supervisors.
 	Executable, Directory string
-	PeerCount, ShardCount int
+	// ShardCount is the number of goroutines that run the peers.
+	PeerCount, ShardCount, SupervisorCount int
 	// Speedup divides the production intervals.
 	Speedup    int
 	Seed       uint64
@@ -58,19 +58,33 @@ type generator struct {
 	network    *ring.Network
 	groupCount int
 	shards     []*shard
+	// supervisors has the processes in the order of the network file.
+	supervisors []*supervisorProcess
 }
 
-// Run starts a supervisor from its key alone, and waits until every group has a list. It then
-// restarts the supervisor during a storm, and fails if the next list of any group is overdue or a range shows an outage.
-func Run(ctx context.Context, options Options) (Report, error) {
-	minPeerCount := 2 * ring.MaxGroupSize * options.ShardCount
-	if options.ShardCount < 1 || options.PeerCount < minPeerCount || options.PeerCount > admission.MaxEntries || options.Speedup < 1 || options.Speedup > maxSpeedup {
-		return Report{}, fmt.Errorf("got %d shards, %d peers and speedup %d, expected at least 1, %d to %d, and 1 to %d",
-			options.ShardCount, options.PeerCount, options.Speedup, minPeerCount, admission.MaxEntries, maxSpeedup)
+func (o Options) validate(network *ring.Network) error {
+	minPeerCount, maxPeerCount := 2*ring.MaxGroupSize*o.ShardCount, admission.MaxEntries*o.SupervisorCount/network.GetShardSize()
+	if o.ShardCount < 1 || o.PeerCount < minPeerCount || o.PeerCount > maxPeerCount || o.Speedup < 1 || o.Speedup > maxSpeedup {
+		return fmt.Errorf("got %d shards, %d peers and speedup %d, expected at least 1, %d to %d, and 1 to %d",
+			o.ShardCount, o.PeerCount, o.Speedup, minPeerCount, maxPeerCount, maxSpeedup)
 	}
-	g := &generator{options: options, network: buildNetwork(options), groupCount: 1 << (bits.Len(uint(options.PeerCount*6/5/ring.MaxGroupSize)) - 1)}
-	key := keyfile.Generate()
-	if err := createNetwork(options.Directory, g.network, key); err != nil {
+	return nil
+}
+
+// Run starts the supervisors from their keys alone, and waits until every group has a list. It then kills the first in a storm, and
+// restarts it if it is alone. It fails if the next list of any group is overdue or a range shows an outage.
+func Run(ctx context.Context, options Options) (Report, error) {
+	if options.SupervisorCount < 1 || options.SupervisorCount > ring.MaxSupervisors {
+		return Report{}, fmt.Errorf("got %d supervisors, expected 1 to %d", options.SupervisorCount, ring.MaxSupervisors)
+	}
+	network := &ring.Network{ID: [32]byte{1}, ExtraSupervisors: make([]ring.Contact, options.SupervisorCount-1)}
+	if err := options.validate(network); err != nil {
+		return Report{}, err
+	}
+	configureNetwork(network, options.Speedup)
+	g := &generator{options: options, network: network, groupCount: 1 << (bits.Len(uint(options.PeerCount*6/5/ring.MaxGroupSize)) - 1)}
+	key, err := g.createSupervisors()
+	if err != nil {
 		return Report{}, err
 	}
 	var workers sync.WaitGroup
@@ -93,13 +107,12 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	return g.runPhases(ctx)
 }
 
-func buildNetwork(options Options) *ring.Network {
-	network := &ring.Network{ID: [32]byte{1}, GroupSize: ring.MaxGroupSize, GenesisPeers: ring.MaxGroupSize, Timing: ring.DefaultTiming()}
+func configureNetwork(network *ring.Network, speedup int) {
+	network.GroupSize, network.GenesisPeers, network.Timing = ring.MaxGroupSize, ring.MaxGroupSize, ring.DefaultTiming()
 	timing := &network.Timing
 	for _, interval := range []*time.Duration{&timing.ListInterval, &timing.Lease, &timing.Probation, &timing.ResizeDelay, &timing.Heartbeat} {
-		*interval /= time.Duration(options.Speedup)
+		*interval /= time.Duration(speedup)
 	}
-	return network
 }
 
 func (g *generator) populateShard(s *shard, shardIndex int, supervisorKey *identity.Key) {
@@ -126,6 +139,16 @@ func (g *generator) visitShards(visit func(*shard)) {
 }
 
 func (g *generator) runPhases(ctx context.Context) (Report, error) {
+	defer func() {
+		for _, s := range g.supervisors {
+			s.kill()
+		}
+	}()
+	for _, s := range g.supervisors {
+		if err := s.start(ctx, g.options.Executable); err != nil {
+			return Report{}, err
+		}
+	}
 	timing := g.network.Timing
 	phase, err := g.runPhase(ctx, "restore_from_key")
 	report := Report{PeerCount: g.options.PeerCount, GroupCount: g.groupCount, Speedup: g.options.Speedup, Phases: []Phase{phase}}
@@ -137,14 +160,22 @@ func (g *generator) runPhases(ctx context.Context) (Report, error) {
 			s.clock.After(s.drawDelay(timing.Lease), s.replacePeer)
 		}
 	})
-	time.Sleep(timing.Lease / outagesPerLease)
-	phase, err = g.runPhase(ctx, "restart_in_storm")
+	g.supervisors[0].kill()
+	name := "loss_in_storm"
+	if len(g.supervisors) == 1 {
+		name = "restart_in_storm"
+		time.Sleep(timing.Lease / outagesPerLease)
+		if err := g.supervisors[0].start(ctx, g.options.Executable); err != nil {
+			return report, err
+		}
+	}
+	phase, err = g.runPhase(ctx, name)
 	report.Phases = append(report.Phases, phase)
 	if limit := overdueListIntervals * timing.ListInterval.Seconds(); err == nil && phase.MaxListGapSeconds > limit {
 		err = fmt.Errorf("%w: a group waited %.0f s, limit is %.0f s", ErrLateList, phase.MaxListGapSeconds, limit)
 	}
 	if outageCount := report.Phases[0].OutageCount + phase.OutageCount; err == nil && outageCount > 0 {
-		err = fmt.Errorf("the supervisor recorded outages of %d ranges, expected none", outageCount)
+		err = fmt.Errorf("a supervisor recorded outages of %d ranges, expected none", outageCount)
 	}
 	return report, err
 }

@@ -18,8 +18,8 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// runLoad gives a supervisor, built with buildFlags, the request rates of 100 times peerCount peers.
-func runLoad(t *testing.T, peerCount int, buildFlags ...string) Report {
+// runLoad gives supervisors, built with buildFlags, the request rates of 100 times peerCount peers.
+func runLoad(t *testing.T, peerCount, supervisorCount int, buildFlags ...string) Report {
 	if runtime.GOOS != "linux" {
 		t.Skip("the peers need all of 127.0.0.0/8")
 	}
@@ -28,7 +28,8 @@ func runLoad(t *testing.T, peerCount int, buildFlags ...string) Report {
 	output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	report, err := Run(t.Context(), Options{
-		Executable: executable, Directory: t.TempDir(), PeerCount: peerCount, ShardCount: 2, Speedup: 100, Seed: 1, OnProgress: func(Phase) {},
+		Executable: executable, Directory: t.TempDir(), PeerCount: peerCount, SupervisorCount: supervisorCount,
+		ShardCount: 2, Speedup: 100, Seed: 1, OnProgress: func(Phase) {},
 	})
 	// The timeouts of challenges do not shrink with the intervals.
 	if !errors.Is(err, ErrLateList) {
@@ -40,23 +41,37 @@ func runLoad(t *testing.T, peerCount int, buildFlags ...string) Report {
 
 func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
 	slowtest.Skip(t)
-	report := runLoad(t, 600)
+	report := runLoad(t, 600, 1)
 	for _, phase := range report.Phases {
 		require.Equal(t, 8, phase.ListedCount)
-		require.GreaterOrEqual(t, phase.CountersignatureCount, uint64(8))
-		require.Positive(t, phase.MaxResidentBytes)
+		require.GreaterOrEqual(t, phase.Supervisors[0].CountersignatureCount, uint64(8))
+		require.Positive(t, phase.Supervisors[0].MaxResidentBytes)
 		require.Zero(t, phase.OutageCount)
 	}
 	require.Positive(t, report.Phases[1].MaxListGapSeconds)
+}
+
+func TestEveryGroupGetsAListAfterTheLossOfOneOfSixSupervisors(t *testing.T) {
+	slowtest.Skip(t)
+	const peerCount = 600
+	phase := runLoad(t, peerCount, 6).Phases[1]
+	require.Equal(t, 8, phase.ListedCount)
+	require.Zero(t, phase.OutageCount)
+	require.Zero(t, phase.Supervisors[0])
+	for _, load := range phase.Supervisors[1:] {
+		require.InEpsilon(t, peerCount/3, load.Admission.EntryCount, 0.5)
+		require.Positive(t, load.PeakDownloadRate)
+	}
 }
 
 func TestDefaultLinuxReceiveBufferSufficesForTheRatesOf300000Peers(t *testing.T) {
 	slowtest.Skip(t)
 	const maxDropRate = 1000.0
 	overlayPath := overlay.Write(t, "../../daemon/listen.go", "SetReadBuffer(receiveBufferSize)", "SetReadBuffer(212992)")
-	for _, phase := range runLoad(t, 3000, "-overlay", overlayPath).Phases {
-		t.Logf("%s: %d drops in %.0f s, at up to %.0f datagrams a second", phase.Name, phase.DropCount, phase.Seconds, phase.PeakDatagramRate)
-		require.LessOrEqual(t, float64(phase.DropCount)/phase.Seconds, maxDropRate)
+	for _, phase := range runLoad(t, 3000, 1, "-overlay", overlayPath).Phases {
+		load := phase.Supervisors[0]
+		t.Logf("%s: %d drops in %.0f s, at up to %.0f datagrams a second", phase.Name, load.DropCount, phase.Seconds, load.PeakDatagramRate)
+		require.LessOrEqual(t, float64(load.DropCount)/phase.Seconds, maxDropRate)
 	}
 }
 
@@ -68,7 +83,8 @@ func TestEmulatedGroupsCertifyEpochsUnderChurn(t *testing.T) {
 	require.NoError(t, err)
 	defer supervisorSocket.Close()
 	options, key := Options{PeerCount: 128, ShardCount: 1, Speedup: 100}, identity.NewKey(identity.Seed{1})
-	g := &generator{options: options, network: buildNetwork(options), groupCount: 2}
+	g := &generator{options: options, network: &ring.Network{ID: [32]byte{1}}, groupCount: 2}
+	configureNetwork(g.network, options.Speedup)
 	g.network.Supervisor = ring.Contact{ID: key.ID(), Address: supervisorSocket.LocalAddr().(*net.UDPAddr).AddrPort()}
 	s, err := newShard(g.network, 1, 0, 1)
 	require.NoError(t, err)

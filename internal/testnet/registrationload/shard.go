@@ -27,7 +27,7 @@ const (
 )
 
 // shard runs a part of the peers and groups on one goroutine. Its virtual clock follows real time.
-// Datagrams between its peers stay in memory, and those of the supervisor cross a real socket.
+// Datagrams between its peers stay in memory, and those of the supervisors cross a real socket.
 type shard struct {
 	network *ring.Network
 	socket  *net.UDPConn
@@ -48,13 +48,27 @@ type shard struct {
 
 // traffic is what a shard has measured since it was last read.
 type traffic struct {
-	datagramCount, receivedBytes         int
-	endorsementCount, maxUnendorsedCount int
-	maxLag, maxListGap                   time.Duration
+	supervisors        [ring.MaxSupervisors]supervisorTraffic
+	maxLag, maxListGap time.Duration
+}
+
+// supervisorTraffic counts the payloads between one supervisor and the peers.
+type supervisorTraffic struct {
+	datagramCount, uploadBytes, downloadBytes int
+}
+
+// findTraffic returns the counters of the supervisor at address, or nil if none is there.
+func (s *shard) findTraffic(address netip.AddrPort) *supervisorTraffic {
+	for index := range s.network.CountSupervisors() {
+		if s.network.GetSupervisor(index).Address == address {
+			return &s.traffic.supervisors[index]
+		}
+	}
+	return nil
 }
 
 func newShard(network *ring.Network, seed uint64, index, count int) (*shard, error) {
-	// Only a wildcard socket receives for many loopback addresses. It sends to the supervisor alone.
+	// Only a wildcard socket receives for many loopback addresses. It sends to the supervisors alone.
 	socket, err := net.ListenUDP("udp4", nil)
 	if err != nil {
 		return nil, err
@@ -95,7 +109,7 @@ func (s *shard) readSocket(arrivals chan<- virtual.Packet) {
 			return
 		}
 		var parsed ipv4.ControlMessage
-		if err == nil && from == s.network.Supervisor.Address && parsed.Parse(control[:controlSize]) == nil && len(arrivals) < cap(arrivals) {
+		if err == nil && s.network.IsSupervisorAddress(from) && parsed.Parse(control[:controlSize]) == nil && len(arrivals) < cap(arrivals) {
 			destination, _ := netip.AddrFromSlice(parsed.Dst.To4())
 			arrivals <- virtual.Packet{From: from, To: s.addPort(destination), Payload: bytes.Clone(buffer[:size])}
 		}
@@ -107,9 +121,9 @@ func (s *shard) addPort(ip netip.Addr) netip.AddrPort {
 }
 
 func (s *shard) deliver(packet virtual.Packet) {
-	if packet.From == s.network.Supervisor.Address {
-		s.traffic.datagramCount++
-		s.traffic.receivedBytes += len(packet.Payload)
+	if counters := s.findTraffic(packet.From); counters != nil {
+		counters.datagramCount++
+		counters.uploadBytes += len(packet.Payload)
 		if s.host.Random().Float64() < lossShare {
 			return
 		}
@@ -119,13 +133,14 @@ func (s *shard) deliver(packet virtual.Packet) {
 	}
 }
 
-// send delays a datagram for the supervisor by the whole round trip.
+// send delays a datagram for a supervisor by the whole round trip.
 func (s *shard) send(packet virtual.Packet, roundTripTime time.Duration) {
-	if packet.To != s.network.Supervisor.Address {
+	if counters := s.findTraffic(packet.To); counters == nil {
 		s.clock.After(0, func() { s.deliver(packet) })
 	} else if s.host.Random().Float64() >= lossShare {
 		s.clock.After(roundTripTime, func() {
-			s.traffic.datagramCount++
+			counters.datagramCount++
+			counters.downloadBytes += len(packet.Payload)
 			source := ipv4.ControlMessage{Src: packet.From.Addr().AsSlice()}
 			_, _, _ = s.socket.WriteMsgUDPAddrPort(packet.Payload, source.Marshal(), packet.To) // An error is a lost datagram.
 		})

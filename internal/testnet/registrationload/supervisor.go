@@ -1,6 +1,7 @@
 package registrationload
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -34,36 +35,55 @@ const (
 
 var statusClient = &http.Client{Transport: new(http.Transport), Timeout: 10 * time.Second}
 
-// supervisorProcess is a running "pollen supervisor".
+// supervisorProcess runs "pollen supervisor".
 type supervisorProcess struct {
+	// command is nil unless it runs.
 	command   *exec.Cmd
 	directory string
+	address   netip.AddrPort
+	// cpuSeconds and dropCount are the totals of the process at the latest sample.
+	cpuSeconds float64
+	dropCount  int
 }
 
-// createNetwork sets the supervisor of network, and writes its key and the network file to directory.
-func createNetwork(directory string, network *ring.Network, key *identity.Key) error {
-	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
-	if err != nil {
-		return err
+// createSupervisors sets the supervisors of the network, and writes their keys and the network file. It returns the first key.
+func (g *generator) createSupervisors() (firstKey *identity.Key, err error) {
+	var contacts []ring.Contact
+	for index := range g.options.SupervisorCount {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			return nil, err
+		}
+		defer socket.Close() // The next supervisor must not get its port.
+		key := keyfile.Generate()
+		s := &supervisorProcess{directory: filepath.Join(g.options.Directory, strconv.Itoa(index)), address: socket.LocalAddr().(*net.UDPAddr).AddrPort()}
+		if err := errors.Join(os.Mkdir(s.directory, 0o700), keyfile.Save(filepath.Join(s.directory, daemon.SupervisorKeyFileName), key)); err != nil {
+			return nil, err
+		}
+		firstKey, contacts, g.supervisors = cmp.Or(firstKey, key), append(contacts, ring.Contact{ID: key.ID(), Address: s.address}), append(g.supervisors, s)
 	}
-	network.Supervisor = ring.Contact{ID: key.ID(), Address: socket.LocalAddr().(*net.UDPAddr).AddrPort()}
-	return errors.Join(socket.Close(), keyfile.Save(filepath.Join(directory, daemon.SupervisorKeyFileName), key),
-		netfile.Save(filepath.Join(directory, networkFileName), network))
+	g.network.Supervisor, g.network.ExtraSupervisors = contacts[0], contacts[1:]
+	return firstKey, netfile.Save(filepath.Join(g.options.Directory, networkFileName), g.network)
 }
 
-func startSupervisor(ctx context.Context, executable, directory string) (*supervisorProcess, error) {
-	command := exec.CommandContext(ctx, executable, "supervisor", "--network", filepath.Join(directory, networkFileName), "--data-dir", directory)
+func (s *supervisorProcess) start(ctx context.Context, executable string) error {
+	networkPath := filepath.Join(filepath.Dir(s.directory), networkFileName)
+	command := exec.CommandContext(ctx, executable, "supervisor", "--network", networkPath, "--data-dir", s.directory)
 	// The garbage collector settings of the generator do not apply to the supervisor.
 	command.Stderr, command.Env = os.Stderr, append(os.Environ(), fmt.Sprint("GOMAXPROCS=", supervisorCoreCount), "GOGC=", "GOMEMLIMIT=")
 	if err := command.Start(); err != nil {
-		return nil, err
+		return err
 	}
-	return &supervisorProcess{command, directory}, nil
+	s.command, s.cpuSeconds, s.dropCount = command, 0, 0
+	return nil
 }
 
 func (s *supervisorProcess) kill() {
-	_ = s.command.Process.Kill() // It may have exited.
-	_ = s.command.Wait()         // The error names the signal.
+	if s.command != nil {
+		_ = s.command.Process.Kill() // It may have exited.
+		_ = s.command.Wait()         // The error names the signal.
+		s.command = nil
+	}
 }
 
 func (s *supervisorProcess) getStatus(ctx context.Context) (status supervisor.Status, err error) {
