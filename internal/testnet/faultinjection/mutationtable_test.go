@@ -132,8 +132,8 @@ var campaignMutations = []mutation{
 	},
 	{"no_write_fence", permissionPath, []string{"case c.IsFenced || ", "case "}, lostWrite},
 	{
-		"write_lease_from_f_members", "internal/group/writelease.go",
-		[]string{"requiredCount := config.FaultLimit() + 1", "requiredCount := config.FaultLimit()"}, lostWrite,
+		"write_lease_from_f_members", "internal/group/leaseround.go",
+		[]string{"requiredCount := r.config.FaultLimit() + 1", "requiredCount := r.config.FaultLimit()"}, lostWrite,
 	},
 }
 
