@@ -18,3 +18,5 @@ higher limit no longer speeds a large value up.
 
 A model tester of this fix found that 7 of 20 concurrent blobs with a lifetime timed out at a round trip of 300 ms: each held its claim during its time query. A blob asks for the time
 before it joins the queue (`TestConcurrentBlobsWithALifetimeTakeOneRoundTripEach`).
+
+Since a writer uploads [one copy](bulk-writes.md), blobs claim twice their size, and only in the window of their range.
