@@ -24,6 +24,8 @@ Figures are simulated unless marked. `BenchmarkPut` makes 720 first puts of 325 
 | **One leader** | 252–262 | 470–475 | 913–976 | 0.03–0.06 |
 | Commits of 300 to 1,200 ms, seed 0: eight forwarders | 887 | 2,486 | 4,493 | 4.5 |
 | The same: one leader | 338 | 2,583 | 5,560 | 0.09 |
+| 10 dead members and commits of 50 to 200 ms, seed 0: eight forwarders | 638 | 1,326 | 3,140 | 1.8 |
+| The same: one leader | 290 | 884 | 2,096 | 0.03 |
 
 The tail is no better, and on slow disks worse: eight shares tolerate two faulty forwarders without a timeout, and one leader none. The copies that those two dropped are not counted, and cost anti-entropy later.
 With 400 complete peers in the shortened `reference` (one seed, about 370 writes, and the other changes of that day), p50 and p99 fell from 555 and 1,220 ms to 434 and 1,050.

@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/testseed"
 )
@@ -69,12 +71,7 @@ func BenchmarkPut(b *testing.B) {
 					puts.addTraffic(before, m.sumTraffic())
 					m.countDatagrams(datagramCounts, 1)
 					client.Kill()
-					for _, p := range members {
-						entry, _ := p.Store.Lookup(record.DeriveKey(m.Owner.ID(), draft.Name))
-						if entry.Size == 0 && p.IsRunning() && p.Intercept == nil {
-							missedCount++
-						}
-					}
+					missedCount += countMissedCopies(members, record.DeriveKey(m.Owner.ID(), draft.Name))
 				}
 			}
 			puts.report(b, "put")
@@ -86,6 +83,16 @@ func BenchmarkPut(b *testing.B) {
 			b.Log(summary)
 		})
 	}
+}
+
+// countMissedCopies returns the number of honest running members that lack key.
+func countMissedCopies(members []*static.Peer, key keyspace.Key) (missedCount int) {
+	for _, p := range members {
+		if entry, _ := p.Store.Lookup(key); entry.Size == 0 && p.IsRunning() && p.Intercept == nil {
+			missedCount++
+		}
+	}
+	return missedCount
 }
 
 // countDatagrams adds sign times the datagrams of each type that all peers have sent to counts.
