@@ -71,6 +71,8 @@ On saturated processors, members drop queries silently. A writer then waited thr
 | Blobs wait for a read, as prepares do | 6.7% | 12% |
 | **Both** | 20% | 13% |
 
+A failed read alone no longer holds a blob back: `TestBlobWithALifetimeAsksAnotherRangeForTheTime` expects it to be sent then. With that, and the other changes of that day, the two shares are 11% and 17%.
+
 ## Open
 
 - A leader on a slow uplink does not know that until it is busy, and then causes most of the slow record rounds.

@@ -72,10 +72,8 @@ type roundResult struct {
 
 // start runs r, whose client, write and callbacks are set. The caller holds its part of the write window.
 func (r *round) start(deadline time.Duration) {
-	// A fence follows a read anyway.
 	first := r.write.Records[0]
-	isFirstRound := first.Role == record.RolePromise || first.Kind == record.KindBlob
-	if !isFirstRound || !r.client.collector.IsOverloaded(first.NameKey()) {
+	if !r.client.needsProbe(first) {
 		r.startCall(deadline)
 		return
 	}
@@ -86,6 +84,15 @@ func (r *round) start(deadline time.Duration) {
 			r.startCall(deadline)
 		}
 	})
+}
+
+// needsProbe reports whether a quorum must answer a read before the round that begins with first. A fence follows a read anyway.
+func (c *Client) needsProbe(first *record.Record) bool {
+	if first.Kind == record.KindBlob {
+		route := c.router.FindRoute(first.Key())
+		return route != nil && c.windows.IsSaturated(route)
+	}
+	return first.Role == record.RolePromise && c.collector.IsOverloaded(first.NameKey())
 }
 
 func (r *round) startCall(deadline time.Duration) {
