@@ -12,12 +12,16 @@ import (
 	"pollen.example/pollen/internal/ring"
 )
 
-// distanceStep is about the largest round-trip time within a continent. Entries within one step count as equally near, so
+// DistanceStep is about the largest round-trip time within a continent. Entries within one step count as equally near, so
 // the clients of a region choose the same ones, and a colluder gains nothing by claiming a nearer location in that region.
-const distanceStep = 60 * time.Millisecond
+const DistanceStep = 60 * time.Millisecond
 
-// endingListCount candidate lists can arrive before a row is replaced. A term that they end counts as one distanceStep.
+// endingListCount candidate lists can arrive before a row is replaced. A term that they end counts as one DistanceStep.
 const endingListCount = 4
+
+// distantEntryIndex is the position of an entry from another region. If all colluders claim one region, they are almost
+// half of its monitors, and none of the others.
+const distantEntryIndex = 2
 
 // Landmark is a bootstrap peer that defines a location. A peer's location is that of its nearest landmark.
 type Landmark struct {
@@ -70,21 +74,27 @@ func (d Distances) EstimateRTT(location uint8) time.Duration {
 
 // SelectEntries returns up to count of the slots monitors, the nearest first, and of those the ones with the longest terms.
 func (d Distances) SelectEntries(config *ring.Config, monitors ring.Slots, count int) []int {
-	var costs [ring.MaxGroupSize]time.Duration
+	var steps, costs [ring.MaxGroupSize]time.Duration
 	size, slots := config.Size(), slices.Collect(monitors.All())
 	for _, slot := range slots {
 		member := config.Members[slot]
-		costs[slot] = cmp.Or(d.EstimateRTT(member.Location), distanceStep).Truncate(distanceStep)
+		steps[slot] = cmp.Or(d.EstimateRTT(member.Location), DistanceStep).Truncate(DistanceStep)
+		costs[slot] = steps[slot]
 		if !member.IsReachable() {
-			costs[slot] += 2 * distanceStep
+			costs[slot] += 2 * DistanceStep
 		}
 		// A row is about 20 minutes old when it is used, so it prefers the terms that end last.
 		termRank := (slot + size - int(config.RotationCursor)%size) % size
 		if termRank < endingListCount*size/ring.ListsPerTerm {
-			costs[slot] += distanceStep
+			costs[slot] += DistanceStep
 		}
-		costs[slot] += distanceStep * time.Duration(size-1-termRank) / time.Duration(size)
+		costs[slot] += DistanceStep * time.Duration(size-1-termRank) / time.Duration(size)
 	}
 	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	isFarther := func(slot int) bool { return steps[slot] > steps[slots[0]] }
+	if index := slices.IndexFunc(slots, isFarther); index > distantEntryIndex {
+		distant := slots[index]
+		slots = slices.Insert(slices.Delete(slots, index, index+1), distantEntryIndex, distant)
+	}
 	return slots[:min(count, len(slots))]
 }

@@ -43,8 +43,8 @@ func TestEntriesAreNearAndHaveLongTerms(t *testing.T) {
 	}
 	distances := directory.Distances{{Location: 1, Milliseconds: 10}, {Location: 2, Milliseconds: 45}, {Location: 3, Milliseconds: 150}}
 	require.EqualValues(t, 1, distances.FindLocation())
-	// The terms of slots 56 to 7 end soon.
-	require.Equal(t, []int{8, 7, 6, 0, 5, 4}, distances.SelectEntries(config, config.Reachable(), 6))
+	// The terms of slots 56 to 7 end soon. Slot 5 is the nearest in another region.
+	require.Equal(t, []int{8, 7, 5, 6, 0, 4}, distances.SelectEntries(config, config.Reachable(), 6))
 }
 
 func TestPeerHoldsItsSectionAndOnePageOfEachOther(t *testing.T) {

@@ -77,7 +77,7 @@ func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 		home := int(saved.Key()[0] >> 7)
 		c.StoreRecord(saved, groups[home])
 		// The colluder answers first, and names absent members of a range that is closer than any real one.
-		colluder := groups[home^1][:1]
+		colluder := groups[home^1][3:]
 		colluder[0].Delay = time.Millisecond
 		colluder[0].Intercept = func(request *rpc.Request) bool {
 			m, isRequest := request.Message.(*message.ReferralRequest)
@@ -91,7 +91,7 @@ func TestFalseReferralsDoNotOutrankHonestOnes(t *testing.T) {
 			return isRequest
 		}
 		reader := c.AddReader(proofs[home^1])
-		reader.Endpoint.Call(proofs[home^1].Config().Contact(0), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
+		reader.Endpoint.Call(proofs[home^1].Config().Contact(3), &message.Ping{}, rpc.CallOptions{}, func(message.Message, error) {})
 		c.RunFor(time.Second)
 		latency := c.MeasureLatency(reader, saved)
 		require.NotZero(t, static.CountSent(colluder, "referral"))

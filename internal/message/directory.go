@@ -21,8 +21,8 @@ const (
 	// MaxRowEntries limits the entry points that one reply names for a group, and MaxHeldEntries those that a requester holds.
 	MaxRowEntries  = 6
 	MaxHeldEntries = 2 * MaxRowEntries
-	// MaxReferralTargets rows of three entries fit one datagram.
-	MaxReferralTargets = 9
+	// MaxReferralTargets rows of four entries fit one datagram.
+	MaxReferralTargets = 7
 	// AddedEntry in RowUpdate.Indexes stands for the next contact of RowUpdate.Added.
 	AddedEntry = 0xff
 )

@@ -21,6 +21,16 @@ const (
 // GetLocation returns the location of the local process, or zero until it is measured.
 func (r *Router) GetLocation() uint8 { return r.ranker.Distances.FindLocation() }
 
+// listDistances returns what the discoveries have measured so far.
+func (r *Router) listDistances(landmarks []directory.Landmark) (distances directory.Distances) {
+	for _, landmark := range landmarks {
+		if rtt := r.bootstrap[landmark.Index].rtt; rtt != 0 {
+			distances = append(distances, message.Distance{Location: landmark.Location, Milliseconds: uint16(min(rtt.Milliseconds()+1, math.MaxUint16))})
+		}
+	}
+	return distances
+}
+
 // measureDistances sets r.ranker.Distances after landmarkRoundCount rounds, or the first later one in which a landmark has answered.
 func (r *Router) measureDistances(round int) {
 	landmarks := directory.SelectLandmarks(r.listBootstrapContacts())
@@ -28,12 +38,8 @@ func (r *Router) measureDistances(round int) {
 		// Host names may add bootstrap peers.
 		landmarks = nil
 	}
-	var distances directory.Distances
-	for _, landmark := range landmarks {
-		if rtt := r.bootstrap[landmark.Index].rtt; rtt != 0 {
-			distances = append(distances, message.Distance{Location: landmark.Location, Milliseconds: uint16(min(rtt.Milliseconds()+1, math.MaxUint16))})
-		}
-	}
+	r.landmarks = landmarks
+	distances := r.listDistances(landmarks)
 	if round >= landmarkRoundCount && len(distances) > 0 {
 		if r.ranker.Distances = distances; r.options.OnLocation != nil {
 			r.options.OnLocation()

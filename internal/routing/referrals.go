@@ -21,13 +21,15 @@ const (
 	// batchInterval separates the batches of a burst, whose queries arrive one by one.
 	batchInterval = 2 * time.Millisecond
 	// burstEntryCount is the size of the rows for several keys.
-	burstEntryCount = 3
+	burstEntryCount = 4
 	// maxBatchRequests and maxEntryHops bound the requests for one key, which then needs a search.
 	maxBatchRequests = 6
 	maxEntryHops     = 3
 	// maxReferrerBacklog is the number of pending requests at which a batch waits for another referrer. Fast
 	// referrers thereby get most of a burst.
-	maxReferrerBacklog = 4
+	maxReferrerBacklog = 6
+	// referralUploadTime is what a full referral takes at half the default upload limit.
+	referralUploadTime = 20 * time.Millisecond
 	// raceWidth is the number of bootstrap peers that a new process discovers at once, to find a near one.
 	raceWidth = 8
 	// entryTimeout is the time without a referral after which a search begins.
@@ -254,14 +256,25 @@ func (s *referralQueue) requestRows(b *referralBatch, to ring.Contact) {
 	if len(m.Targets) > message.MaxReferralTargets/2 {
 		m.EntryCount = burstEntryCount
 	}
-	// An unverified address can cost a second round trip.
 	rtt := r.EstimateRTT(to)
 	if index := slices.IndexFunc(r.bootstrap, func(peer bootstrapPeer) bool { return peer.ID == to.ID }); index >= 0 {
 		rtt = cmp.Or(r.bootstrap[index].rtt, rtt)
 	}
-	request := s.hedger.Add(rpc.AddTimeoutMargin(rtt*time.Duration(1+min(len(s.pending[to.ID]), 1))) + 2*r.transport.GetQueueDelay())
+	if len(m.Distances) == 0 && rtt > directory.DistanceStep {
+		// The distances of a far referrer are useless. The nearest landmarks answer first, so an incomplete list is not.
+		m.Distances = r.listDistances(r.landmarks)
+	}
+	if backlog := len(s.pending[to.ID]); backlog > 0 {
+		// The reply waits for a challenge, and for the earlier ones.
+		rtt += rtt + time.Duration(backlog)*referralUploadTime
+	}
+	request := s.hedger.Add(rpc.AddTimeoutMargin(rtt) + 2*r.transport.GetQueueDelay())
 	b.asked, b.requests, s.pending[to.ID] = append(b.asked, to.ID), append(b.requests, request), append(s.pending[to.ID], request)
 	options := rpc.CallOptions{Timeout: routeTimeout, Once: true, IsNamedByRequester: b.hopCount > 0, ReplySize: len(m.Targets) * int(m.EntryCount) * entrySize}
+	if len(s.batches) > 2 {
+		// Padding would take longer than the challenge.
+		options.ReplySize, options.SharesDatagram = 0, true
+	}
 	settle := r.chargeRequest(to)
 	rpc.Call(r.transport, to, m, options, func(reply *message.Referral, err error) {
 		settle(err == nil)

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
@@ -71,6 +72,7 @@ type Router struct {
 	bootstrap []bootstrapPeer
 	// isMeasuring is set once the measurement of ranker.Distances has begun.
 	isMeasuring bool
+	landmarks   []directory.Landmark
 	pages       pageSet
 	referrals   referralQueue
 	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
@@ -211,11 +213,13 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 
 func hasID(contact ring.Contact) bool { return contact.ID != ring.Contact{}.ID }
 
-// Fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone
-// receives a verified route, which need not contain key.
+// Fetch asks one peer for the route to key, or for the route exact unless that is nil. onDone receives a verified route,
+// which need not contain key. Without exact and without a cached route, the request accompanies a read, and shares its datagram.
 func (r *Router) Fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*Route, error)) {
-	startedAt := r.env.Now()
-	r.fetch(from, key, exact, func(found *Route, err error) {
+	startedAt, options := r.env.Now(), r.buildFetchOptions()
+	// The lookups of a peer use that key, so the receiver has verified the address only for it.
+	options.SharesDatagram, options.UsesEphemeralKey = exact == nil && r.FindRoute(key) == nil, r.options.IsPeer
+	r.requestRoute(from, key, exact, options, func(found *Route, err error) {
 		if err == nil && r.env.Now()-startedAt <= timelyReplyTime {
 			// The network works, so searches may go on.
 			r.addCost(-1, false)
@@ -224,9 +228,9 @@ func (r *Router) Fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onD
 	})
 }
 
-func (r *Router) fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onDone func(*Route, error)) {
+func (r *Router) buildFetchOptions() rpc.CallOptions {
 	// With cached routes there are other peers to ask, which is better than retransmission.
-	r.requestRoute(from, key, exact, rpc.CallOptions{Timeout: routeTimeout, Once: len(r.table.routes) > 0}, onDone)
+	return rpc.CallOptions{Timeout: routeTimeout, Once: len(r.table.routes) > 0}
 }
 
 func (r *Router) requestRoute(from ring.Contact, key keyspace.Key, exact *ring.Ref, options rpc.CallOptions, onDone func(*Route, error)) {
@@ -236,7 +240,9 @@ func (r *Router) requestRoute(from ring.Contact, key keyspace.Key, exact *ring.R
 		held = cached.Config
 		request.SetHeld(held, uint16(r.env.Random().Uint32()))
 	}
-	options.ReplySize = estimateReplySize(request)
+	if !options.SharesDatagram {
+		options.ReplySize = estimateReplySize(request)
+	}
 	rpc.Call(r.transport, from, request, fanout.LimitPadding(r.transport, options), func(reply *message.RouteReply, err error) {
 		if err != nil {
 			onDone(nil, err)

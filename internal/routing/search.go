@@ -269,7 +269,7 @@ func (s *search) fetchRoute(source ring.Contact) {
 	s.fetch, s.asked[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
 	settle := s.router.chargeRequest(source)
-	s.router.fetch(source, s.key, nil, func(found *Route, err error) {
+	s.router.requestRoute(source, s.key, nil, s.router.buildFetchOptions(), func(found *Route, err error) {
 		settle(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
 		isFound := found != nil && found.Config.Prefix.Contains(s.key)

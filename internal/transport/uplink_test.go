@@ -183,6 +183,23 @@ func TestSmallMessagesForOnePeerShareADatagram(t *testing.T) {
 	}
 }
 
+func TestRequestSharesTheFirstDatagramOnlyIfItSaysSo(t *testing.T) {
+	for sharingIndex, expectedCount := range []int{1, 1, 2} {
+		n := newTestNetwork(t, 1)
+		client, server, replyCount := n.addPeer(0), n.addPeer(20), 0
+		for index := range 2 {
+			client.Call(server.getContact(), newPayload(40), rpc.CallOptions{Once: true, SharesDatagram: index == sharingIndex}, func(reply message.Message, _ error) {
+				assert.Equal(t, newPayload(20), reply)
+				replyCount++
+			})
+		}
+		n.RunFor(time.Millisecond)
+		assert.Len(t, n.packets, expectedCount)
+		n.RunFor(2 * testRTT)
+		assert.Equal(t, 2, replyCount)
+	}
+}
+
 func TestQueuedAndShedRequestsAreSentOnce(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	client, successCount := n.addPeer(0), 0

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 )
 
-// EntryQuality describes the first message.MaxReadEntries entry points that a client knew when its lookup began.
+// EntryQuality describes the first three entry points that a client knew when its lookup began.
 type EntryQuality struct {
 	// KnownShare is the share of the lookups with any. The other figures cover only those.
 	KnownShare report.Number `json:"known_share"`
@@ -36,7 +35,7 @@ func (t *entryTally) add(client *peer, key keyspace.Key) {
 		return
 	}
 	members, previousCount, nearest := s.getGroup(key).members, t.memberCount, math.Inf(1)
-	for _, entry := range entries[:min(len(entries), message.MaxReadEntries)] {
+	for _, entry := range entries[:min(len(entries), 3)] {
 		t.entryCount++
 		slot := slices.IndexFunc(members, func(p *peer) bool { return p.ID == entry.ID })
 		if slot < 0 {
