@@ -31,3 +31,17 @@ A wrong guess: fa62737 seemed to use 49% of a core without any load. Its report 
 | fa62737, one run | 17.6 |
 | First shared rounds, no hold, one run | 16.1 |
 | The same with the longest hold, two runs | 9.7; 12.0 |
+
+3,200 real peers in 128 groups on a 32-core machine, alternating, on tmpfs, with colluders and without churn or writes. Each peer read 0.14 times a second. We measured 18 s of that, and then 6 s without load.
+
+| | fa62737, two runs | 1862b93f, three runs |
+|---|--:|--:|
+| ms of all peers for each lookup | 70.5–71.1 | 36.6–39.9 |
+| The same, less the time without load | 36.9–38.2 | 19.3–22.3 |
+| Datagrams per peer-second | 43.9–44.9 | 21.5–24.8 |
+| Lookups answered, % | 100 | 99.55–100 |
+| p50; p99, ms | 420–486; 1,780–3,010 | 537–566; 2,180–4,600 |
+| Memory with one slot; largest peer, MB | 7.9–8.0; 18.7–19.3 | 8.1–8.2; 21.2–22.9 |
+
+**That is 0.53 of the time, against a target of 0.5, and the tail is worse.** It includes the directory and the shared rounds. The ring was a minute old, so both builds were still fetching routes, and fa62737 nearly
+saturated the machine. A third run of it exceeded the time limit. The stores were almost empty, so the memory says nothing about a full ring.
