@@ -1,6 +1,7 @@
 package aggregation_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -307,8 +308,10 @@ func TestMembersServeFloodedKeyIfAllAggregatorsAreDead(t *testing.T) {
 	flooder, config := h.AddReader(), h.Proofs[0].Config()
 	for _, p := range h.Members[:ring.MaxMonitors] {
 		// These requests use up the upload for hot keys, and send nothing.
-		stop := env.Repeat(p, 10*time.Millisecond, func() {
-			read := &message.Read{QueryHeader: message.QueryHeader{Forward: config.AllSlots()}, Key: saved.Key()}
+		stop := env.Repeat(p, 5*time.Millisecond, func() {
+			read := &message.SharedRead{Ref: config.Ref, NeedsNoQuorum: true, Known: make([]record.Version, 1)}
+			read.Keys = []keyspace.Key{saved.Key()}
+			binary.BigEndian.PutUint64(read.Challenge[:], h.Random().Uint64())
 			p.Mux.Dispatch(&rpc.Request{From: flooder.Endpoint.Self(), Message: read, Reply: func(message.Message) {}})
 		})
 		defer stop()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/rpc"
@@ -17,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/voteauth"
 )
 
 const (
@@ -111,9 +113,9 @@ func (m *modelCluster) settle(groups ...[]*static.Peer) {
 		for _, members := range groups {
 			config := members[0].Memberships[0].Config
 			for slot := range config.Monitors().All() {
-				header := message.QueryHeader{Ref: config.Ref, Forward: config.AllSlots().Without(slot), VoteCount: uint8(config.Quorum())}
+				subject := message.ReadSubject{Challenge: voteauth.NewReader(m.Parameters.ID, m.Random()).Challenge, Keys: []keyspace.Key{config.Prefix.FirstKey()}}
 				m.After(time.Duration(slot)*10*time.Millisecond, func() {
-					client.Endpoint.Call(config.Contact(slot), &message.Read{QueryHeader: header, Key: config.Prefix.FirstKey()}, rpc.CallOptions{}, func(message.Message, error) {})
+					client.Endpoint.Call(config.Contact(slot), &message.SharedRead{ReadSubject: subject, Known: make([]record.Version, 1)}, rpc.CallOptions{}, func(message.Message, error) {})
 				})
 			}
 		}

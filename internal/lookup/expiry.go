@@ -67,8 +67,7 @@ func (r *read) startExpiryCheck(held quorum.Candidate) {
 	r.call.AddCleanup(r.check.call.Stop)
 }
 
-// createCall returns the call of the query in the group of key. The votes differ, so that must name
-// the members: a forwarder would look for equal ones.
+// createCall returns the call of the query in the group of key.
 func (x *clockQuery) createCall(c *Client, key keyspace.Key, callDeadline time.Duration, trace tracing.Tracer) *collection.Call {
 	// An adjacent key has the same members and no record, so their votes differ only by their clocks.
 	key[len(key)-1] ^= byte(1 + c.env.Random().IntN(255))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
@@ -14,22 +15,22 @@ import (
 )
 
 // startFlood adds one flooder, and lets the queues fill.
-func startFlood(c *static.Cluster, proof *ring.Proof, interval time.Duration, query message.Query) {
+func startFlood(c *static.Cluster, proof *ring.Proof, interval time.Duration, query message.Message) {
 	c.AddFlooder(proof, interval, query)
 	c.RunFor(3 * time.Second)
 }
 
 func TestFloodOfValueRequestsDoesNotDisplaceReads(t *testing.T) {
-	for _, isForwarded := range []bool{false, true} {
+	for _, isShared := range []bool{false, true} {
 		c := static.New(t)
 		members, saved := c.AddMembers(4), c.SignValue("presence", 1)
 		large := c.Sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
 		proof := c.StartGroup("*", 1, members)
 		c.StoreRecord(saved, members)
 		c.StoreRecord(large, members)
-		query := &message.Read{Key: large.Key(), NeedsValue: true}
-		if isForwarded {
-			query.Client = members[0].Endpoint.Self()
+		var query message.Message = &message.Read{Key: large.Key(), NeedsValue: true}
+		if isShared {
+			query = &message.SharedRead{ReadSubject: message.ReadSubject{Keys: []keyspace.Key{large.Key()}}, Known: make([]record.Version, 1), NeedsValues: true}
 		}
 		startFlood(c, proof, 26*time.Millisecond, query)
 		for range 5 {

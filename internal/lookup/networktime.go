@@ -108,7 +108,7 @@ func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, atte
 	query.onDone = func() {
 		onDone(c.buildTimeSample(query.result.FindMedianTime(query.result.Voted()), query.startedAt), nil)
 	}
-	query.createCall(c, key, deadline, nil).StartNamedRead()
+	query.createCall(c, key, deadline, nil).StartBeforeReads()
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
 	return query.call.Stop
 }

@@ -17,6 +17,8 @@ func startSlowUplink(t *testing.T) (*static.Cluster, *static.Peer) {
 	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(64)))
 	require.NoError(t, c.Get(writer, keyspace.Key{1}).Err)
 	writer.Endpoint.SetUploadLimit(1000)
+	// A shared read takes few bytes, so the queue of the router must supply the delay.
+	writer.Delay = 1100 * time.Millisecond
 	// These queries use up the burst of the limit.
 	for index := range 8 {
 		writer.Client.GetNetworkTime(keyspace.Key{byte(index)}, 5*time.Second, func(time.Time, error) {})

@@ -42,8 +42,6 @@ type Query interface {
 	Message
 	// Header returns the addressing of the query.
 	Header() QueryHeader
-	// CopyWithHeader returns the same query for other members. The copy requests no value.
-	CopyWithHeader(header QueryHeader) Query
 	// Digest identifies what the members vote on. It does not cover the header.
 	Digest() ring.Hash
 }
@@ -104,7 +102,7 @@ func (h *QueryHeader) code(c *wire.Codec, flags ...*bool) {
 // DeadlineNow as Read.Deadline makes each member vote with its own time as the Deadline.
 const DeadlineNow = record.MaxExpiresAt + 1
 
-// Read asks members which version of Key they hold.
+// Read asks one member which version of Key it holds. It is never forwarded; see SharedRead.
 type Read struct {
 	QueryHeader
 	Key keyspace.Key
@@ -117,11 +115,6 @@ type Read struct {
 	IsFallback bool
 	// IncludesPromises asks for the highest of the record, the promise and the fence of the name at Key.
 	IncludesPromises bool
-}
-
-// CopyWithHeader implements Query.
-func (m *Read) CopyWithHeader(header QueryHeader) Query {
-	return &Read{QueryHeader: header, Key: m.Key, Deadline: m.Deadline, IncludesPromises: m.IncludesPromises}
 }
 
 // Digest implements Query.
@@ -137,7 +130,7 @@ func (m *Read) Digest() ring.Hash {
 func (m *Read) Code(c *wire.Codec) {
 	hasDeadline := m.Deadline != 0
 	m.code(c, &m.NeedsValue, &hasDeadline, &m.IsFallback, &m.IncludesPromises)
-	c.Require(m.Forward == 0 || !m.IsForwarded(), "read is forwarded twice")
+	c.Require(m.Forward == 0 && !m.IsForwarded(), "read is forwarded")
 	m.Key.Code(c)
 	if m.NeedsValue {
 		m.Known.Code(c)
@@ -186,7 +179,7 @@ func (t *WriteTerms) Code(c *wire.Codec) {
 	}
 }
 
-// CopyWithHeader implements Query.
+// CopyWithHeader returns the same write for other members.
 func (m *Write) CopyWithHeader(header QueryHeader) Query {
 	return &Write{QueryHeader: header, Records: m.Records, WriteTerms: m.WriteTerms, Work: m.Work}
 }

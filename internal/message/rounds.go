@@ -46,18 +46,36 @@ const (
 	votesDomain   = "pollen read votes v1\x00"
 )
 
+// ReadTerms select what a vote says. They are as in Read.
+type ReadTerms struct {
+	IncludesPromises bool
+	Deadline         uint64
+}
+
+// code codes t and further flags.
+func (t *ReadTerms) code(c *wire.Codec, flags ...*bool) {
+	hasDeadline := t.Deadline != 0
+	if c.Flags(append(flags, &t.IncludesPromises, &hasDeadline)...); hasDeadline {
+		wire.Uint(c, &t.Deadline)
+	}
+}
+
+// BuildRead returns the direct query with the terms t.
+func (t ReadTerms) BuildRead(key keyspace.Key, preferred ring.Ref) *Read {
+	return &Read{QueryHeader: QueryHeader{Ref: preferred}, Key: key, IncludesPromises: t.IncludesPromises, Deadline: t.Deadline}
+}
+
 // ReadSubject is what the members vote on in one read: some keys of one client.
 type ReadSubject struct {
 	Challenge voteauth.Challenge
 	Keys      []keyspace.Key
-	// IncludesPromises is as in Read.
-	IncludesPromises bool
+	ReadTerms
 }
 
 // Code implements wire.Value.
 func (s *ReadSubject) Code(c *wire.Codec) {
 	s.Challenge.Code(c)
-	c.Flags(&s.IncludesPromises)
+	s.code(c)
 	wire.Slice(c, &s.Keys, MaxReadKeys)
 	c.Require(len(s.Keys) > 0, "read has no key")
 }
@@ -282,12 +300,12 @@ type RoundKey struct {
 
 // RoundRead is the ReadSubject of one read in a Round.
 type RoundRead struct {
-	Challenge        voteauth.Challenge
-	IncludesPromises bool
-	Keys             []RoundKey
+	Challenge voteauth.Challenge
+	ReadTerms
+	Keys []RoundKey
 }
 
-// Code implements wire.Value. One byte before each key holds its flags and those of the read.
+// Code implements wire.Value. The terms come before each key, and share a byte with its flags.
 func (r *RoundRead) Code(c *wire.Codec) {
 	r.Challenge.Code(c)
 	for index, hasMore := 0, true; hasMore && index < MaxReadKeys; index++ {
@@ -296,7 +314,7 @@ func (r *RoundRead) Code(c *wire.Codec) {
 		}
 		key := &r.Keys[index]
 		hasMore = index+1 < len(r.Keys)
-		if c.Flags(&hasMore, &key.IsAbbreviated, &r.IncludesPromises); key.IsAbbreviated {
+		if r.code(c, &hasMore, &key.IsAbbreviated); key.IsAbbreviated {
 			c.Fixed(key.Key[:AbbreviatedKeySize])
 		} else {
 			key.Key.Code(c)

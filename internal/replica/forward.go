@@ -18,14 +18,15 @@ import (
 
 const (
 	// maxForwardingBytes limits the forwarded queries that await an answer, and maxSourceBytes the
-	// share of one source. For each member, a read counts as readBytes.
+	// share of one source.
 	maxForwardingBytes = 1 << 20
 	maxSourceBytes     = maxForwardingBytes / 4
-	readBytes          = 256
 	// A message takes one datagram for about fragmentSize bytes, and each datagram has datagramOverhead bytes of headers.
 	fragmentSize, datagramOverhead = 1100, 70
 
-	readForwardTimeout  = 3 * time.Second
+	// Members send heartbeats to monitors, so one that is silent for maxSilence has probably left.
+	maxSilence = 30 * time.Second
+
 	writeForwardTimeout = 5 * time.Second
 )
 
@@ -46,7 +47,7 @@ func (l *forwardingLoad) add(source netip.Prefix, byteCount int) {
 	}
 }
 
-// forwarder passes the queries of clients on to other members.
+// forwarder passes the writes of clients on to other members.
 type forwarder struct {
 	env       env.Env
 	transport rpc.Transport
@@ -55,49 +56,14 @@ type forwarder struct {
 	load      forwardingLoad
 	// commitTime is the latest estimate of a writeCollector that has heard most of its members, or zero.
 	commitTime time.Duration
-
-	// waiting holds the reads of the next round, which cancelRound has scheduled. The previous round
-	// began at roundAt.
-	waiting     []*collector
-	cancelRound env.Cancel
-	roundAt     time.Duration
-	// unsent holds the reads for each member that leave after the current callback.
-	unsent []*memberBatch
 }
 
 func newForwarder(e env.Env, t rpc.Transport, networkID [32]byte) *forwarder {
 	return &forwarder{env: e, transport: t, networkID: networkID, ranker: fanout.NewRanker(e, t), load: forwardingLoad{bySource: map[netip.Prefix]int{}}}
 }
 
-// forward passes query, which concerns key, to the slots that its header names. It uses the
-// holders of those slots in the configuration in which it votes itself.
-func (v *Replica) forward(request *rpc.Request, query message.Query, key keyspace.Key) {
-	header := query.Header()
-	if header.Forward == 0 {
-		return
-	}
-	config := v.findForwardingConfig(key, header.Ref)
-	if config == nil {
-		request.Reply(&message.VoteBatch{IsFinal: true})
-		return
-	}
-	c := &collector{
-		forwarder: v.forwarder, request: request, source: ratelimit.GetSource(request.Address), config: config,
-		query: query.CopyWithHeader(message.QueryHeader{Ref: header.Ref, Client: request.From, Nonce: header.Nonce}), size: readBytes,
-		slots: header.Forward & config.AllSlots(), voteCount: min(int(header.VoteCount), config.Quorum()-1),
-	}
-	if slot := config.FindSlot(v.transport.Self()); slot >= 0 {
-		c.slots = c.slots.Without(slot)
-	}
-	if !v.forwarder.load.hasCapacity(c.source, c.slots.Count()*c.size) {
-		request.Reply(&message.Busy{})
-		return
-	}
-	v.forwarder.load.add(c.source, c.slots.Count()*c.size)
-	v.forwarder.addRead(c)
-}
-
-// forwardWrite is forward for a write.
+// forwardWrite passes write to the slots that its header names. It uses the holders of those slots in the configuration
+// in which it votes itself.
 func (v *Replica) forwardWrite(request *rpc.Request, write *message.Write) {
 	if write.Forward == 0 {
 		return
@@ -146,4 +112,8 @@ func (f *forwarder) computeSilencePenalty(id identity.ID) time.Duration {
 		return 0
 	}
 	return 2 * fanout.Penalty
+}
+
+func (f *forwarder) rankMembers(config *ring.Config) []int {
+	return f.ranker.Rank(config, config.AllSlots(), func(slot int) time.Duration { return f.computeSilencePenalty(config.Members[slot].ID) })
 }

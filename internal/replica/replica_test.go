@@ -2,6 +2,7 @@ package replica
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,23 +188,27 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 
 func TestForwardingIsLimitedPerSource(t *testing.T) {
 	f := newFixture(t)
+	write := f.buildWrite(1)
+	f.getVote(write)
 	isRefused := func(forward ring.Slots) bool {
-		replies := *f.send(&message.Read{QueryHeader: message.QueryHeader{Forward: forward}})
-		_, isBusy := replies[len(replies)-1].(*message.Busy)
-		return isBusy
+		write.Forward = forward
+		return slices.ContainsFunc(*f.send(write), func(reply message.Message) bool {
+			_, isBusy := reply.(*message.Busy)
+			return isBusy
+		})
 	}
 	others := f.membership.Config.AllSlots().Without(0)
 	acceptedCount := 0
 	for acceptedCount < 100 && !isRefused(others) {
 		acceptedCount++
 	}
-	require.Equal(t, maxSourceBytes/(63*readBytes), acceptedCount)
+	require.Equal(t, maxSourceBytes/(63*estimateCopySize(write)), acceptedCount)
 	f.source = virtual.MakeAddress(100)
 	require.False(t, isRefused(others))
-	f.RunFor(2 * readForwardTimeout)
+	f.RunFor(3 * writeForwardTimeout)
 	require.Equal(t, forwardingLoad{bySource: map[netip.Prefix]int{}}, f.voter.forwarder.load)
 
 	f.membership.Config.Members = f.membership.Config.Members[:4]
 	require.False(t, isRefused(others))
-	require.Equal(t, 3*readBytes, f.voter.forwarder.load.total, "slots beyond the configuration are ignored")
+	require.Equal(t, 3*estimateCopySize(write), f.voter.forwarder.load.total, "slots beyond the configuration are ignored")
 }

@@ -12,12 +12,12 @@ import (
 const (
 	// Reads of a hot key are shed while the upload queue holds more than minShedDelay.
 	minShedDelay = 50 * time.Millisecond
-	// The upload for one vote, one signed vote, and each member that a forwarder asks, in bytes.
-	voteSize, signedVoteSize, forwardedQuerySize = 100, 190, 170
-	// delegatedWeight is the number of direct reads that one read to forward counts as in tierRates.
+	// The upload for one vote, one signed vote, and one shared read with its part of a round, in bytes.
+	voteSize, signedVoteSize, sharedReadSize = 100, 190, 8000
+	// delegatedWeight is the number of direct reads that one shared read counts as in tierRates.
 	delegatedWeight = 3
-	// A direct read of a hot key is shed while hotUploadRate has a backlog of maxVoteBacklog. A read
-	// to forward may follow one that was served, and has maxForwardBacklog.
+	// A direct read of a hot key is shed while hotUploadRate has a backlog of maxVoteBacklog. A shared
+	// read may follow one that was served, and has maxForwardBacklog.
 	maxVoteBacklog, maxForwardBacklog = 100 * time.Millisecond, 300 * time.Millisecond
 )
 
@@ -54,19 +54,10 @@ func (m *readMeter) countRead(key keyspace.Key, now time.Duration) bool {
 	return m.keys[key[len(key)-1]].CountEvent(now, hotReadRate)
 }
 
-// estimateUpload returns the bytes that read makes a member send, without the value.
-func estimateUpload(read *message.Read) int {
-	memberCount := read.Forward.Count()
-	if read.VoteCount > 0 {
-		memberCount = min(memberCount, int(read.VoteCount)+spareCount)
-	}
-	return voteSize + memberCount*forwardedQuerySize
-}
-
 // admitRead charges a read of a hot key to hotUploadRate, unless that is used up.
-func (m *readMeter) admitRead(read *message.Read, now time.Duration) bool {
-	if read.Forward != 0 {
-		return m.chargeUpload(estimateUpload(read), maxForwardBacklog, now)
+func (m *readMeter) admitRead(isShared bool, now time.Duration) bool {
+	if isShared {
+		return m.chargeUpload(sharedReadSize, maxForwardBacklog, now)
 	}
 	return m.chargeUpload(voteSize, maxVoteBacklog, now)
 }
@@ -92,38 +83,36 @@ func (m *readMeter) chooseTier(weight int, now time.Duration) (chosen message.Ti
 	return chosen
 }
 
-// shedHotRead reports whether to leave read unserved, and then points its sender to the
-// aggregators. A member serves every read that a forwarder passes on, those that cost no upload, and
-// questions about its clock, which no aggregator answers.
-func (v *Replica) shedHotRead(request *rpc.Request, read *message.Read) bool {
+// shedHotRead reports whether to leave a read of key unserved, and then points its sender to the
+// aggregators. A member serves the reads that cost no upload.
+func (v *Replica) shedHotRead(request *rpc.Request, key keyspace.Key, isFallback, isShared bool) bool {
 	m, now := &v.reads, v.env.Now()
-	isLocal := request.IsLocal && read.Forward == 0
-	if read.Deadline != 0 || !m.countRead(read.Key, now) || read.IsForwarded() || isLocal || m.buildHint == nil {
+	if !m.countRead(key, now) || request.IsLocal && !isShared || m.buildHint == nil {
 		return false
 	}
-	if v.transport.GetQueueDelay() <= minShedDelay && (read.IsFallback || m.admitRead(read, now)) {
+	if v.transport.GetQueueDelay() <= minShedDelay && (isFallback || m.admitRead(isShared, now)) {
 		return false
 	}
 	weight, count := 1, 1
-	if read.VoteCount > 0 {
+	if isShared {
 		weight, count = delegatedWeight, message.MaxSuggestions
 	}
 	tier := m.chooseTier(weight, now)
 	if tier == message.TierLeaf {
 		// A crowd needs short hints. A reader that sends direct reads has routes, and finds a leaf itself.
-		count = min(int(read.VoteCount), 1)
+		count = min(count-1, 1)
 	}
 	if m.hints.Take(now, hintRate) {
-		request.Reply(m.buildHint(read.Key, tier, count))
+		request.Reply(m.buildHint(key, tier, count))
 	}
 	return true
 }
 
-// CountRead records a read of key that another member forwards.
+// CountRead records a read of key in a round.
 func (v *Replica) CountRead(key keyspace.Key) { v.reads.countRead(key, v.env.Now()) }
 
-// ShedSharedRead reports whether to leave a message.SharedRead of key unserved, and then points its sender to the aggregators.
-func (v *Replica) ShedSharedRead(request *rpc.Request, key keyspace.Key, isFallback bool) bool {
-	header := message.QueryHeader{Forward: message.AllOtherSlots, VoteCount: 43}
-	return v.shedHotRead(request, &message.Read{QueryHeader: header, Key: key, IsFallback: isFallback})
+// ShedSharedRead reports whether to leave m unserved, and then points its sender to the aggregators. Those answer
+// neither several keys nor questions about the clock.
+func (v *Replica) ShedSharedRead(request *rpc.Request, m *message.SharedRead) bool {
+	return len(m.Keys) == 1 && m.Deadline == 0 && v.shedHotRead(request, m.Keys[0], m.IsFallback, true)
 }

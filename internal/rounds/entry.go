@@ -27,7 +27,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		return
 	}
 	known := s.reads[m.ComputeID()]
-	if known == nil && len(m.Keys) == 1 && s.voter.ShedSharedRead(request, m.Keys[0], m.IsFallback) {
+	if known == nil && s.voter.ShedSharedRead(request, m) {
 		return
 	}
 	work := overload.Work{Class: overload.ClassRead, Bytes: readCost + keyCost*len(m.Keys), Level: m.ShedLevel}
@@ -73,9 +73,9 @@ func isSameClient(a, b *rpc.Request) bool { return a.From == b.From && a.Address
 func (s *Server) loadRecords(m *message.SharedRead) (records []*record.Record) {
 	byteCount := 0
 	for index := 0; index < len(m.Known) && byteCount < maxReplyValues; index++ {
-		_, stored := s.voter.VoteOnRead(&message.Read{
-			QueryHeader: message.QueryHeader{Ref: m.Ref}, Key: m.Keys[index], IncludesPromises: m.IncludesPromises, NeedsValue: true, Known: m.Known[index],
-		})
+		read := m.BuildRead(m.Keys[index], m.Ref)
+		read.NeedsValue, read.Known = true, m.Known[index]
+		_, stored := s.voter.VoteOnRead(read)
 		if records = append(records, stored); stored != nil {
 			byteCount += len(stored.Value)
 		}

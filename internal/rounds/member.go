@@ -37,7 +37,7 @@ func (s *Server) handleRound(request *rpc.Request, m *message.Round) {
 func (s *Server) ResolveSubjects(m *message.Round) []message.ReadSubject {
 	subjects := make([]message.ReadSubject, len(m.Reads))
 	for index, read := range m.Reads {
-		subjects[index] = message.ReadSubject{Challenge: read.Challenge, IncludesPromises: read.IncludesPromises}
+		subjects[index] = message.ReadSubject{Challenge: read.Challenge, ReadTerms: read.ReadTerms}
 		for _, named := range read.Keys {
 			key, isUnique := named.Key, true
 			if named.IsAbbreviated {
@@ -56,7 +56,7 @@ func (s *Server) ResolveSubjects(m *message.Round) []message.ReadSubject {
 func (s *Server) castVotes(subject *message.ReadSubject, preferred ring.Ref) []message.Vote {
 	votes := make([]message.Vote, len(subject.Keys))
 	for index, key := range subject.Keys {
-		votes[index], _ = s.voter.VoteOnRead(&message.Read{QueryHeader: message.QueryHeader{Ref: preferred}, Key: key, IncludesPromises: subject.IncludesPromises})
+		votes[index], _ = s.voter.VoteOnRead(subject.BuildRead(key, preferred))
 	}
 	return votes
 }

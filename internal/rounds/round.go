@@ -91,7 +91,7 @@ func (r *round) buildRequests() {
 	for _, read := range r.reads {
 		votes := s.castVotes(&read.ReadSubject, r.config.Ref)
 		r.results, r.items = append(r.results, message.ReadResult{Ref: r.config.Ref, Base: votes}), append(r.items, read.BuildItem(votes))
-		whole := message.RoundRead{Challenge: read.Challenge, IncludesPromises: read.IncludesPromises}
+		whole := message.RoundRead{Challenge: read.Challenge, ReadTerms: read.ReadTerms}
 		short := whole
 		for index, key := range read.Keys {
 			named := message.RoundKey{Key: key, Checksum: r.wholeRequest.ComputeChecksum(&votes[index])}
@@ -267,10 +267,15 @@ func (r *round) askFurtherMembers() {
 	if missingCount <= 0 || r.isQueueing() {
 		return
 	}
+	// Lost datagrams would hardly explain so many, so the members are probably dead, and so may their replacements be.
+	isOutage := (r.counted &^ r.answered &^ r.listPending()).Count() > max(r.config.FaultLimit()/2, spareCount)
+	if isOutage {
+		missingCount = len(r.candidates)
+	}
 	for missingCount > 0 {
 		slot := r.findOverdue()
 		switch {
-		case slot >= 0 && (len(r.candidates) == 0 || 2*r.voters[slot].replyTime < r.voters[r.candidates[0]].computeCost()):
+		case slot >= 0 && !isOutage && (len(r.candidates) == 0 || 2*r.voters[slot].replyTime < r.voters[r.candidates[0]].computeCost()):
 			r.repeated = r.repeated.With(slot)
 		case len(r.candidates) > 0:
 			slot, r.candidates = r.candidates[0], r.candidates[1:]
@@ -306,10 +311,7 @@ func (r *round) finish(isComplete bool) {
 	if len(r.reports) >= r.config.Majority() {
 		s.addReports(r.reports)
 	}
-	switch {
-	case !isComplete:
-		s.load.failedAt = s.env.Now()
-	case r.voteCount == r.config.Quorum():
+	if isComplete && r.reads[0].voteCount == 0 {
 		average := cmp.Or(s.load.roundTime, duration)
 		s.load.roundTime = average + (duration-average)/4
 	}
@@ -323,7 +325,7 @@ func (r *round) finish(isComplete bool) {
 // publishResults sends the votes so far.
 func (r *round) publishResults(isFinal bool) {
 	r.discardInvalid()
-	if !isFinal {
+	if r.useful.Count() < r.voteCount && r.reads[0].voteCount == 0 {
 		r.server.load.failedAt = r.server.env.Now()
 	}
 	results := make([]*message.ReadResult, len(r.results))

@@ -15,7 +15,7 @@ const (
 	// An unreliable member is probed after a delay between these, which doubles with its failures.
 	minProbeDelay, maxProbeDelay = 500 * time.Millisecond, 30 * time.Second
 	// refreshInterval is the time after which a round asks a slow member again, to keep its reply time measured.
-	refreshInterval = 30 * time.Second
+	refreshInterval = 2 * time.Minute
 )
 
 // voterState is what a leader has observed of one member.

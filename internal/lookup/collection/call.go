@@ -126,21 +126,21 @@ func (c *Collector) NewCall(operation Operation, key keyspace.Key, deadline time
 
 // StartRead starts c once the windows of its range and of the client have capacity.
 func (c *Call) StartRead() {
-	c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, func() {
-		if c.prefersDirectRead() {
-			c.awaitRoute()
-		} else {
-			c.startDelegated()
-		}
-	})
+	c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
 }
 
-// StartWithoutPermit starts c at once, and never leaves the choice of members to the group.
-func (c *Call) StartWithoutPermit() { c.awaitRoute() }
+// StartWithoutPermit starts a read at once.
+func (c *Call) StartWithoutPermit() {
+	if c.prefersDirectRead() {
+		c.awaitRoute()
+	} else {
+		c.startDelegated()
+	}
+}
 
-// StartNamedRead is StartWithoutPermit once the read windows have capacity. It passes the reads that wait, or else a
+// StartBeforeReads is StartWithoutPermit once the read windows have capacity. It passes the reads that wait, or else a
 // batch of them would hold up the client's writes.
-func (c *Call) StartNamedRead() {
+func (c *Call) StartBeforeReads() {
 	c.collector.windows.AcquireFirst(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
 }
 
@@ -150,9 +150,9 @@ func (c *Call) StartBehindReads() {
 	c.collector.windows.Acquire(&c.permits, c.Key, 0, c.StartWithoutPermit)
 }
 
-// StartNamed is StartWithoutPermit once the write window of the range has capacity.
+// StartNamed starts a write once the write window of the range has capacity.
 func (c *Call) StartNamed() {
-	c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
+	c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, c.awaitRoute)
 }
 
 // awaitRoute finds the route and sends the first queries, after the current callback.
@@ -210,7 +210,6 @@ func (c *Call) FailAtDeadline(onFailure func(error)) {
 // Succeed ends the call after a quorum in t.
 func (c *Call) Succeed(t *Tally) {
 	t.Route.NoteQuorum(c.collector.env.Now())
-	c.measureCollection(t)
 	c.permits.Release(true)
 	c.Stop()
 }
@@ -323,8 +322,8 @@ func (c *Call) scheduleRound(delay time.Duration, startRound func()) {
 	})
 }
 
-// setState leaves the current state, and with it a backoff.
-func (c *Call) setState(state callState) {
+// endBackoff lets the call ask for votes.
+func (c *Call) endBackoff() {
 	c.cancelBackoff.Stop()
-	c.state = state
+	c.state = callDispatching
 }

@@ -41,10 +41,8 @@ type Collector struct {
 	// ackDelay is a moving average of the time that acknowledgements wait in queues, as of ackMeasuredAt.
 	ackDelay, ackMeasuredAt time.Duration
 	// readCount is the number of reads that run or wait.
-	readCount int
-	// collectionTime estimates the time from the first forwarded vote of a read to its quorum.
-	collectionTime time.Duration
-	writeTimes     writeTimes
+	readCount  int
+	writeTimes writeTimes
 }
 
 // New returns a Collector whose reads wait for windows.

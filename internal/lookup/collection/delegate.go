@@ -27,6 +27,8 @@ const (
 	batchDelay        = 30 * time.Millisecond
 	// A read asks the members itself only up to these numbers of reads in its range, and this utilization of the uplink.
 	maxDirectReads, maxDirectUpload = 6, 0.6
+	// A direct read that has had maxDirectRounds further rounds asks an entry.
+	maxDirectRounds = 1
 	// A client has fewer entries above each of these utilizations of its processor, and allows them busySlack for theirs.
 	busyUtilization, highUtilization = 0.3, 0.8
 	busySlack                        = 150 * time.Millisecond
@@ -143,7 +145,7 @@ func (c *Call) suspectRoute() {
 	switch latest := c.delegate.latest; {
 	case c.target == nil:
 		c.awaitRoute()
-	case c.locator.cancelStep == nil && !latest.isAnswered() && latest.countRefusals() == 0 && c.isRouteSuspect():
+	case c.locator.cancelStep == nil && latest != nil && !latest.isAnswered() && latest.countRefusals() == 0 && c.isRouteSuspect():
 		c.searchRoute()
 	default:
 		c.watchRoute()
@@ -153,11 +155,6 @@ func (c *Call) suspectRoute() {
 // delegateIfShort asks for further votes, unless a request for them is pending or the round has had its attempts.
 func (c *Call) delegateIfShort(useful ring.Slots) {
 	t, d := c.target, &c.delegate
-	// The votes of the leaders themselves do not show that members have returned.
-	if gainedCount := useful.Count() - t.usefulCount; c.round > 0 && d.latest != nil && gainedCount > len(d.latest.entries) {
-		t.usefulCount, t.window = useful.Count(), t.window+gainedCount*windowStep
-		d.attemptCount, c.backoffCount = 0, 0
-	}
 	if d.isPending() {
 		return
 	}
@@ -185,14 +182,17 @@ func (c *Call) hasExhaustedMembers(useful ring.Slots) bool {
 // Under overload it joins a shared round instead.
 func (c *Call) sendsProbes() bool {
 	latest := c.delegate.latest
-	return c.round > 0 && latest != nil && latest.isAnswered() && latest.countRefusals() == 0 && c.collector.transport.GetLoadDelay() <= rpc.TimeoutMargin
+	if c.round == 0 || latest != nil && latest.countRefusals() > 0 || c.collector.transport.GetLoadDelay() > rpc.TimeoutMargin {
+		return false
+	}
+	return c.target.IncludesHonestMember(c.target.Voted()) || latest != nil && latest.isAnswered()
 }
 
 // chooseProbedMembers returns as many of missing as the window of the target allows, the least asked first.
 func (c *Call) chooseProbedMembers(missing ring.Slots) (chosen ring.Slots) {
 	t := c.target
 	ranked := c.collector.ranker.Rank(t.Config(), missing, t.computeReusePenalty)
-	for _, slot := range ranked[:min(len(ranked), max(t.window, roundProbeCount))] {
+	for _, slot := range ranked[:min(len(ranked), max(t.window, 2*roundProbeCount))] {
 		chosen = chosen.With(slot)
 		t.askCounts[slot]++
 	}
@@ -205,8 +205,9 @@ type batchKey struct {
 	prefix keyspace.Prefix
 	entry  identity.ID
 	// previous is the delegation that has failed all of the reads, or nil.
-	previous                        *delegation
-	includesPromises, needsNoQuorum bool
+	previous                   *delegation
+	terms                      message.ReadTerms
+	needsValues, needsNoQuorum bool
 }
 
 // batcher collects the reads of one batchKey.
@@ -219,7 +220,7 @@ type batcher struct {
 // enqueueRead adds c to the next delegation in its range.
 func (c *Collector) enqueueRead(call *Call) {
 	d, query := &call.delegate, call.buildRead()
-	key := batchKey{previous: d.latest, includesPromises: query.IncludesPromises, needsNoQuorum: call.NeedsNoQuorum && d.latest == nil}
+	key := batchKey{previous: d.latest, terms: getTerms(query), needsValues: query.NeedsValue, needsNoQuorum: call.NeedsNoQuorum && d.latest == nil}
 	if call.target != nil {
 		key.prefix = call.target.Config().Prefix
 	} else {
@@ -264,6 +265,10 @@ func (c *Collector) reviewBatcher(key batchKey, b *batcher) {
 	case len(b.waiting) == 0 && b.runningCount == 0:
 		delete(c.batchers, key)
 	}
+}
+
+func getTerms(query *message.Read) message.ReadTerms {
+	return message.ReadTerms{IncludesPromises: query.IncludesPromises, Deadline: query.Deadline}
 }
 
 func (c *Call) buildRead() *message.Read {

@@ -18,7 +18,7 @@ import (
 
 const (
 	// roundTimeout is how long a delegation waits for a result, besides the round trip to its entry and the hold.
-	roundTimeout = 450 * time.Millisecond
+	roundTimeout = 500 * time.Millisecond
 	// assumedHold applies until two entries have named theirs.
 	assumedHold = 250 * time.Millisecond
 	// silenceTimeout replaces both while no entry has answered, because the cause may be a queue.
@@ -97,6 +97,10 @@ func (c *Collector) startDelegation(calls []*Call, isBusy bool, onEnded func()) 
 	first, previous := calls[0], calls[0].delegate.latest
 	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.isAnswered() && previous.countRefusals() == 0 && previous.estimateHold() == 0
 	d.width = first.countEntries(isBusy, d.leadsItself)
+	if d.request.VoteCount > maxLostVotes {
+		// So many votes are missing that the members are the likely cause.
+		d.width = 1
+	}
 	entries := first.chooseEntries(d.width, isBusy)
 	for _, call := range calls {
 		call.noteAttempt(d)
@@ -118,7 +122,7 @@ func (d *delegation) buildRequest() {
 	for _, call := range d.calls {
 		query := call.buildRead()
 		m.Keys, m.Known = append(m.Keys, call.Key), append(m.Known, query.Known)
-		m.IncludesPromises, m.IsFallback = query.IncludesPromises, m.IsFallback && query.IsFallback
+		m.ReadTerms, m.IsFallback = getTerms(query), m.IsFallback && query.IsFallback
 		if t := call.target; t != nil && first.target != nil && t.Route == first.target.Route {
 			skipped, useful = skipped&(^t.listUnanswered()|t.suspected), useful&t.SelectCountable(call.operation.ListUseful(t))
 		} else {
@@ -176,7 +180,7 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 		}
 		e.ackWait = d.hedger.Add(timeout)
 		c.ranker.AddBacklog(e.ID, ring.MaxGroupSize)
-		d.askEntry(e, d.width == 1 && (d.calls[0].target == nil || !d.calls[0].postponesValue()))
+		d.askEntry(e, d.width == 1 && d.mayRequestRecords())
 	}
 	d.askedAt = c.env.Now()
 	d.restartResultWait()

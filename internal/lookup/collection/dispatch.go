@@ -31,7 +31,7 @@ func (c *Call) dispatch(useful ring.Slots) {
 	if gainedCount := useful.Count() - t.usefulCount; gainedCount > 0 && t.isProbing {
 		t.window = min(t.window+gainedCount*windowStep, t.Config().Size())
 		c.backoffCount = 0
-		c.setState(callDispatching)
+		c.endBackoff()
 	}
 	t.usefulCount = max(t.usefulCount, useful.Count())
 	if c.needsLeader(useful) {
@@ -89,10 +89,13 @@ func (t *Tally) computeReusePenalty(slot int) time.Duration {
 	return time.Duration(t.askCounts[slot]) * fanout.Penalty
 }
 
-// askMembers sends the query to each of chosen, directly or through one forwarder.
+// askMembers sends the query to each of chosen, directly, or for a write through one forwarder.
 func (c *Call) askMembers(chosen, useful ring.Slots) {
 	t, fanoutSize := c.target, ForwarderFanout
 	indirect := chosen &^ t.Route.Frontends
+	if !c.policy.isBroadcast {
+		indirect = 0
+	}
 	if chosen.Count() <= roundProbeCount && c.round > 0 {
 		// Probes test forwarders as well as members.
 		fanoutSize = 1

@@ -31,11 +31,9 @@ type assignment struct {
 	// forward holds the members to which the receiver passes the query.
 	forward ring.Slots
 	// voteCount, if positive, delegates the query: the receiver collects that many votes from forward.
-	voteCount int
-	// probeAttempt, if positive, numbers the probes of a delegation.
-	probeAttempt int
-	level        uint8
-	needsValue   bool
+	voteCount  int
+	level      uint8
+	needsValue bool
 }
 
 // forwardedVote is a vote whose voter is known only by slot until its MAC is verified.
@@ -48,14 +46,12 @@ type forwardedVote struct {
 // exchange is one query and its replies.
 type exchange struct {
 	assignment
-	call     *Call
-	receiver ring.Contact
-	// requested is nil if the query was sent before the route was known.
-	requested    *Tally
-	round        int
-	request      *fanout.Request
-	cancel       env.Cancel
-	onFirstReply func(isRedirected bool)
+	call      *Call
+	receiver  ring.Contact
+	requested *Tally
+	round     int
+	request   *fanout.Request
+	cancel    env.Cancel
 
 	// vote is the receiver's own, which is valid once hasVoted is set.
 	vote     message.Vote
@@ -73,7 +69,7 @@ type exchange struct {
 }
 
 // send starts an exchange.
-func (c *Call) send(receiver ring.Contact, a assignment) *exchange {
+func (c *Call) send(receiver ring.Contact, a assignment) {
 	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, round: c.round, sentAt: c.collector.env.Now()}
 	x.queueDelay = c.collector.transport.GetQueueDelay()
 	timeout := x.estimateTimeout()
@@ -103,7 +99,6 @@ func (c *Call) send(receiver ring.Contact, a assignment) *exchange {
 		c.digest = query.Digest()
 	}
 	x.cancel = c.collector.transport.Call(receiver, query, fanout.LimitPadding(c.collector.transport, options), x.handleReply)
-	return x
 }
 
 // listPending returns the members of t whose votes the exchange is expected to supply. A member
@@ -134,7 +129,7 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 	case *message.KeyHot:
 		// The request stays pending, which gives the aggregators a head start over the next forwarder.
 		if x.isRefused = !x.hasVoted; c.OnHint != nil && !c.IsDone() {
-			c.OnHint(x.receiver, reply, x.voteCount > 0)
+			c.OnHint(x.receiver, reply, false)
 		}
 	case *message.Busy:
 		// An honest forwarder refuses a read before it votes.
@@ -149,11 +144,6 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.cancel()
 		x.request.End()
 		x.rateForwarder()
-	}
-	if onFirstReply := x.onFirstReply; onFirstReply != nil {
-		hint, isHint := reply.(*message.KeyHot)
-		x.onFirstReply = nil
-		onFirstReply(isHint && len(hint.Aggregators) > 0)
 	}
 	c.Advance()
 }

@@ -3,7 +3,12 @@ package collection
 // AskRemaining asks all members of t that have not answered, once. It serves an operation that needs
 // more votes than a quorum, and that suspends c from then on.
 func (c *Call) AskRemaining(t *Tally) {
-	c.setState(callDispatching)
+	c.endBackoff()
 	c.setTarget(t)
-	c.askMembers(t.listUnanswered(), t.Voted())
+	switch {
+	case !c.policy.isDelegated:
+		c.askMembers(t.listUnanswered(), t.Voted())
+	case !c.delegate.isQueued && t.listUnanswered() != 0:
+		c.collector.enqueueRead(c)
+	}
 }

@@ -35,7 +35,7 @@ func (d *delegation) verifyResult(e *entryExchange) {
 // addVotes counts the votes of the members in valid on the key with keyIndex.
 func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message.ReadResult, keyIndex int, valid ring.Slots) {
 	asked := c.openTally(route)
-	usefulCount := c.operation.ListUseful(asked).Count()
+	usefulBefore := c.operation.ListUseful(asked)
 	for _, set := range result.Sets {
 		if set.Voters&valid == 0 {
 			continue
@@ -56,8 +56,18 @@ func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message
 			}
 		}
 	}
-	if c.operation.ListUseful(asked).Count() > usefulCount && valid == result.Proof.Voters && c.delegate.totalCount > 1 {
+	// The vote of the leader itself does not show that members have returned.
+	gained := c.operation.ListUseful(asked) &^ usefulBefore
+	if slot := route.Config.FindSlot(entry); slot >= 0 {
+		gained = gained.Without(slot)
+	}
+	if gained != 0 && valid == result.Proof.Voters && c.delegate.totalCount > 1 {
 		c.delegate.responsive = entry
+	}
+	if gained != 0 && c.round > 0 {
+		asked.window += gained.Count() * windowStep
+		c.delegate.attemptCount, c.backoffCount = 0, 0
+		c.endBackoff()
 	}
 	if invalid := result.Proof.Voters &^ valid; invalid != 0 {
 		c.Trace.Emit(tracing.Rejected, entry, "%d forwarded votes in %s have an invalid MAC", invalid.Count(), result.Ref)

@@ -66,9 +66,14 @@ func (d *delegation) needsRoute(e *entryExchange) bool {
 	return router.FindRef(e.ref) == nil && (cached == nil || e.unverified != nil || e.ref.Compare(cached.Config.Ref) > 0)
 }
 
+func (d *delegation) mayRequestRecords() bool {
+	first := d.calls[0]
+	return first.buildRead().NeedsValue && (first.target == nil || !first.postponesValue())
+}
+
 // needsRecords reports whether e offers records, and no entry has sent a valid one. If that is outdated, the votes will show it.
 func (d *delegation) needsRecords(e *entryExchange) bool {
-	if !e.hasNewer || e.supplyCount > 1 || d.calls[0].target != nil && d.calls[0].postponesValue() || d.verified != 0 {
+	if !e.hasNewer || e.supplyCount > 1 || !d.mayRequestRecords() || d.verified != 0 {
 		return false
 	}
 	for index, call := range d.calls {

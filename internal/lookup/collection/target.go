@@ -72,11 +72,15 @@ func (c *Call) adoptNewestRoute() {
 // either of which can be unable to answer.
 func (c *Call) StartRound(minWindow int) {
 	c.round++
-	c.setState(callDispatching)
+	c.endBackoff()
 	c.locator.unresolved, c.delegate.attemptCount = nil, 0
 	c.exchanges = slices.DeleteFunc(c.exchanges, func(x *exchange) bool { return x.isClosed })
 	// Members that have voted are not asked again, so they cannot show that the range has moved on.
 	c.adoptNewestRoute()
+	// A leader may have paths that the client lacks. Under load, direct queries cost the members less than a round.
+	if !c.policy.isBroadcast && c.collector.transport.GetLoadDelay() == 0 && c.round > maxDirectRounds {
+		c.policy.isDelegated = true
+	}
 	for _, t := range c.tallies {
 		t.paused |= t.FilterStatus(message.VotePaused)
 		t.Retain(c.operation.ListUseful(t))
@@ -128,10 +132,10 @@ func (c *Call) setTarget(next *Tally) {
 	switch {
 	case !c.policy.isBroadcast && c.collector.hasFailedRecently(next.Route):
 		// Even a refused query takes processor time.
-		c.setState(callDispatching)
+		c.endBackoff()
 		next.window, next.isProbing = roundProbeCount, true
 	default:
-		c.setState(callDispatching)
+		c.endBackoff()
 		next.window = math.MaxInt
 	}
 	if !c.delegate.isPending() {

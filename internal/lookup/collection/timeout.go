@@ -3,9 +3,7 @@ package collection
 import (
 	"time"
 
-	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/rpc"
 )
 
@@ -14,7 +12,7 @@ import (
 const (
 	// progressTimeout is the time from a forwarder's own vote to its first batch.
 	progressTimeout = 110 * time.Millisecond
-	// The time that it needs for a quorum is measured, within these limits.
+	// The time that it needs for the votes of other members is estimated within these limits.
 	minCollectionTime = 160 * time.Millisecond
 	maxCollectionTime = time.Second
 )
@@ -25,27 +23,13 @@ func (x *exchange) estimateTimeout() time.Duration {
 	if x.isLeading() {
 		return x.estimateProgressTimeout()
 	}
-	timeout := max(c.collector.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(c.fastestReply, maxCollectionTime))) + c.policy.latency
-	if x.voteCount == 0 {
-		return timeout << max(x.probeAttempt-1, 0)
-	}
-	// The first batch can stand in for a lost vote. A lower level admits the query to a longer queue.
-	return timeout + progressTimeout/2 + overload.MaxQueueDelay/3*time.Duration(overload.MaxLevel-x.level)/overload.MaxLevel
+	return max(c.collector.ranker.EstimateTimeout(x.receiver.ID), rpc.AddTimeoutMargin(min(c.fastestReply, maxCollectionTime))) + c.policy.latency
 }
 
-// awaitForwardedVotes gives a forwarder that has voted the time to send its first batch.
+// awaitForwardedVotes gives a forwarder that has voted the time to ask the members that the call has named.
 func (x *exchange) awaitForwardedVotes() {
-	c := x.call
-	timeout := max(progressTimeout, c.collector.collectionTime-progressTimeout, x.estimateMemberRTT())
-	if x.voteCount == 0 {
-		timeout = x.estimateCollectionTimeout() + c.policy.latency
-	}
-	if !c.policy.isBroadcast {
-		// A read waits for the forwarder's next round.
-		timeout += fanout.ComputeLoadExtension(c.collector.transport)
-	}
 	if x.forward != 0 && x.reported == 0 {
-		x.restartTimeout(timeout)
+		x.restartTimeout(max(rpc.AddTimeoutMargin(minCollectionTime), x.estimateMemberRTT()) + x.call.policy.latency)
 	}
 }
 
@@ -55,12 +39,6 @@ func (x *exchange) restartTimeout(timeout time.Duration) {
 		x.request.End()
 		x.request = x.call.hedger.Add(timeout)
 	}
-}
-
-// estimateCollectionTimeout returns how long a forwarder may wait for the members. If a quorum needs
-// slow members, every other forwarder would wait for the same ones.
-func (x *exchange) estimateCollectionTimeout() time.Duration {
-	return max(rpc.AddTimeoutMargin(max(x.call.collector.collectionTime, minCollectionTime)), x.estimateMemberRTT())
 }
 
 // estimateMemberRTT returns the round-trip time within the group, if queues at all members explain
@@ -75,19 +53,5 @@ func (x *exchange) noteProvenVote(vote message.Vote) {
 	x.provenCount, x.provenAt = x.provenCount+1, x.call.collector.env.Now()
 	if x.provenCount == 1 && x.isLeading() {
 		x.awaitQuorum(vote)
-	} else if x.provenCount == 1 && x.voteCount > 0 {
-		x.restartTimeout(x.estimateCollectionTimeout())
-	}
-}
-
-// measureCollection updates Client.collectionTime from the forwarder that has supplied most of the
-// quorum in t. The estimate rises faster than it falls.
-func (c *Call) measureCollection(t *Tally) {
-	for _, x := range c.exchanges {
-		if x.voteCount > 0 && !x.isLeading() && 2*x.provenCount > t.Config().Quorum() {
-			sample := min(x.provenAt-x.sentAt-c.collector.ranker.GetRTT(x.receiver.ID), maxCollectionTime)
-			c.collector.collectionTime += max((sample-c.collector.collectionTime)/2, (sample-c.collector.collectionTime)/8)
-			return
-		}
 	}
 }

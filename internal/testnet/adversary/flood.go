@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/voteauth"
 )
 
 // The tactics in this file need no slot. They make the monitors of the target group multiply their queries.
@@ -89,11 +90,12 @@ func (c *Colluder) sendZeroSignature(owner identity.ID) bool {
 	})
 }
 
-// sendForwardedRead varies the key, so that none becomes hot.
+// sendForwardedRead makes each monitor lead a round of its own. It varies the key, so that none becomes hot.
 func sendForwardedRead(c *Colluder) bool {
 	return c.sendToTargetMonitors(func(header message.QueryHeader) message.Message {
 		key := c.plan.TargetKeys[0]
 		key[len(key)-2], key[len(key)-1] = ^key[len(key)-2], byte(c.env.Random().IntN(256))
-		return &message.Read{QueryHeader: header, Key: key}
+		subject := message.ReadSubject{Challenge: voteauth.NewReader(c.network.ID, c.env.Random()).Challenge, Keys: []keyspace.Key{key}}
+		return &message.SharedRead{ReadSubject: subject, Ref: header.Ref, Known: make([]record.Version, 1)}
 	})
 }

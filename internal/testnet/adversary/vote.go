@@ -12,10 +12,9 @@ import (
 
 func init() {
 	registerTactic(tactic{strategy: "forge", name: "forged_vote", occasion: "read", onReply: forgeVote})
-	registerTactic(tactic{strategy: "forge", name: "forged_batch", occasion: "forwarded read or write", onReply: combineHooks(forgeBatch, forgeAttestation)})
+	registerTactic(tactic{strategy: "forge", name: "forged_batch", occasion: "forwarded write or attestation", onReply: combineHooks(forgeBatch, forgeAttestation)})
 	registerTactic(tactic{strategy: "record_substitution", name: "substituted_record", occasion: "read", onReply: substituteRecord})
 	registerTactic(tactic{strategy: "rollback", name: "old_version", occasion: "read of an updated record", onReply: combineHooks(voteOldVersion, rollBackHotKey)})
-	registerTactic(tactic{strategy: "rollback", name: "filtered_batch", occasion: "forwarded read", onReply: omitNewestVotes})
 	registerTactic(tactic{strategy: "rollback", name: "retired_vote", occasion: "outdated read", onReply: voteAfterRetirement})
 	registerTactic(tactic{strategy: "deny_existence", name: "absence_vote", occasion: "read of a record", onReply: voteAbsent})
 	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_write", onRequest: discardWrite})
@@ -81,18 +80,14 @@ func voteAfterRetirement(c *Colluder, request *rpc.Request, reply message.Messag
 	return c.voteForRecord(request, read, old)
 }
 
-// splitReadVotes tells half of the clients the oldest version and the others the newest.
+// splitReadVotes tells half of the clients and leaders the oldest version and the others the newest.
 func splitReadVotes(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	read, _ := matchRead(request, reply)
 	if read == nil {
 		return false
 	}
-	client := request.From
-	if read.IsForwarded() {
-		client = read.Client
-	}
 	old, _ := c.oldRecords.Get(read.Key)
-	return c.chooseShared(2, client[:]) == 0 && c.voteForRecord(request, read, old)
+	return c.chooseShared(2, request.From[:]) == 0 && c.voteForRecord(request, read, old)
 }
 
 // substituteRecord votes for, and supplies, the valid record of another key.
@@ -170,22 +165,6 @@ func forgeBatch(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 		forged.Sets[index].Vote = vote
 	}
 	request.Reply(forged)
-	return true
-}
-
-// omitNewestVotes, as a forwarder, passes on only the votes below the colluder's own version.
-func omitNewestVotes(c *Colluder, request *rpc.Request, reply message.Message) bool {
-	batch, isBatch := reply.(*message.VoteBatch)
-	read, isRead := request.Message.(*message.Read)
-	if !isBatch || !isRead {
-		return false
-	}
-	own, _ := message.UnpackVoteReply(c.askOwnNode(&message.Read{Key: read.Key}))
-	sets := slices.DeleteFunc(slices.Clone(batch.Sets), func(set message.VoteSet) bool { return set.Version.Compare(own.Version) >= 0 })
-	// An empty batch is a refusal, which would let the client try another forwarder sooner.
-	if len(sets) > 0 {
-		request.Reply(&message.VoteBatch{Sets: sets})
-	}
 	return true
 }
 

@@ -15,7 +15,7 @@ const otherCause = "membership_and_other"
 // A vote counts as a read even if it answers a write.
 var typesByCause = map[string][]string{
 	"reads_and_votes": {
-		"read", "read_batch", "listing_request", "listing_page", "vote_reply", "record_vote_reply", "vote_batch", "vote_list", "listing_request", "listing_page",
+		"read", "listing_request", "listing_page", "vote_reply", "record_vote_reply", "vote_batch", "listing_request", "listing_page",
 		"shared_read", "read_ack", "read_result", "relayed_read", "relayed_results", "round", "round_reply", "disclosure", "accusation",
 		"key_hot", "attest_request", "attest_ack", "attestation", "sign_request", "signed_vote_reply",
 	},

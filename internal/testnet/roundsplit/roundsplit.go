@@ -22,7 +22,7 @@ func Answer(server *rounds.Server, request *rpc.Request, m *message.Round, handl
 	for readIndex, subject := range subjects {
 		for keyIndex, key := range subject.Keys {
 			hasVoted := false
-			read := &message.Read{QueryHeader: message.QueryHeader{Ref: m.Ref}, Key: key, IncludesPromises: subject.IncludesPromises, IsFallback: true}
+			read := subject.BuildRead(key, m.Ref)
 			handleRead(&rpc.Request{From: request.From, IsLocal: true, Verified: true, Message: read, Reply: func(reply message.Message) {
 				voteReply, _ := message.UnpackVoteReply(reply)
 				if voteReply == nil || hasVoted {

@@ -36,6 +36,8 @@ func TestRunAnswersEveryLookupWithTheDirectory(t *testing.T) {
 func TestLookupInAnIdleGroupTakesOneRound(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
+	// A faulty leader causes a second round.
+	s.Attack.Share = 0
 	result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
 	require.NoError(t, err)
 	assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)

@@ -1,6 +1,7 @@
 package static
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -41,14 +42,8 @@ func Corrupt(members []*Peer, lie func(message.Query) (message.Vote, *record.Rec
 // WithholdBatches makes p vote correctly, and return no votes of other members.
 func WithholdBatches(p *Peer) {
 	p.Intercept = func(request *rpc.Request) bool {
-		if query, isQuery := request.Message.(message.Query); isQuery && query.Header().Forward != 0 {
-			header := query.Header()
-			header.Forward = 0
-			if read, isRead := query.(*message.Read); isRead {
-				read.QueryHeader = header
-			} else {
-				request.Message = query.CopyWithHeader(header)
-			}
+		if write, isWrite := request.Message.(*message.Write); isWrite {
+			write.Forward = 0
 		}
 		return withholdResult(request, func(read *message.Read) *record.Record {
 			_, stored := p.Voter.VoteOnRead(read)
@@ -128,12 +123,15 @@ func ServeReferral(peers []*Peer, buildReferral func(target keyspace.Prefix) *me
 	}
 }
 
-// AddFlooder makes a new client send query to each monitor of proof in every interval.
-func (c *Cluster) AddFlooder(proof *ring.Proof, interval time.Duration, query message.Query) {
+// AddFlooder makes a new client send query to each monitor of proof in every interval. A shared read gets a new challenge each time.
+func (c *Cluster) AddFlooder(proof *ring.Proof, interval time.Duration, query message.Message) {
 	flooder := c.AddReader()
 	flooder.Endpoint.SetUploadLimit(10_000_000)
 	env.Repeat(flooder, interval, func() {
 		for slot := range proof.Config().Monitors().All() {
+			if shared, isShared := query.(*message.SharedRead); isShared {
+				binary.LittleEndian.PutUint64(shared.Challenge[:], c.Random().Uint64())
+			}
 			flooder.Endpoint.Call(proof.Config().Contact(slot), query, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}, func(message.Message, error) {})
 		}
 	})

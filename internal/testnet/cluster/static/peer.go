@@ -60,7 +60,7 @@ func (p *Peer) StartVoter(networkID [32]byte) {
 	p.rounds = rounds.Serve(p, cmp.Or(p.Transport, rpc.Transport(p.Endpoint)), p.Mux, networkID, p.key, p.Voter)
 }
 
-// handleRequest lets Intercept see each read of a batch or a round by itself.
+// handleRequest lets Intercept see each read of a round by itself.
 func (p *Peer) handleRequest(request *rpc.Request) {
 	round, isRound := request.Message.(*message.Round)
 	if isRound && p.InterceptRound != nil {
@@ -68,8 +68,6 @@ func (p *Peer) handleRequest(request *rpc.Request) {
 	}
 	if isRound && p.Intercept != nil && p.rounds != nil {
 		roundsplit.Answer(p.rounds, request, round, p.handleRequest)
-	} else if batch, isBatch := request.Message.(*message.ReadBatch); isBatch && p.Intercept != nil {
-		replica.SplitBatch(request, batch, func(single *rpc.Request, _ *message.Read) { p.handleRequest(single) })
 	} else if p.Intercept == nil || !p.Intercept(request) {
 		p.Mux.Dispatch(request)
 	}
