@@ -82,6 +82,9 @@ type operation struct {
 	IsExpired bool
 }
 
+// minForgettingDelay is below a quarter of the list interval of a local network, by the error of the network time.
+const minForgettingDelay = 6 * time.Second
+
 // blobPrefix starts the Name of an operation on a blob. The value of that blob is the Name, which ends
 // with "@" and ExpiresAt if the blob expires.
 const blobPrefix = "blob-"
@@ -204,7 +207,9 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 	if expected := hashHeader(encodeHeader(h.Owner, o)); o.Version.Hash != expected {
 		report("P3", "the record hash of the content is %s", expected)
 	}
-	if !slices.ContainsFunc(sameKey, func(write operation) bool {
+	// Members forget a blob, so long after its expiry "expired" follows from the address alone.
+	mayBeForgotten := o.isBlob() && o.IsExpired && h.StartedAt.Add(o.End-minForgettingDelay).Unix() >= o.ExpiresAt
+	if !mayBeForgotten && !slices.ContainsFunc(sameKey, func(write operation) bool {
 		return write.IsWrite && !write.IsForged && write.Start <= o.End && write.Value == o.Value && write.IsTombstone == o.IsTombstone &&
 			write.IsRevocation == o.IsRevocation && write.ExpiresAt == o.ExpiresAt && (write.Version == version{} || o.Version == write.Version)
 	}) {

@@ -228,6 +228,10 @@ func (r *run) injectFaults(faults []fault, roundCount int) {
 	maxDuration := time.Duration(roundCount) * maxRoundDuration
 	stopLoad := r.startLoad(maxDuration)
 	defer stopLoad()
+	shared := r.createCollections()
+	defer shared.check()
+	stopCollections := shared.startLoad(maxDuration)
+	defer stopCollections()
 	stopWatches := r.startWatches(maxDuration)
 	defer stopWatches()
 	r.waitUntilProgress()
@@ -239,7 +243,9 @@ func (r *run) injectFaults(faults []fault, roundCount int) {
 		r.waitUntilProgress()
 	}
 	stopLoad()
+	stopCollections()
 	t.Logf("%6.1f s: audit", r.getTime().Seconds())
 	r.auditKeys()
+	shared.audit()
 	r.waitUntilWatchesAreCurrent()
 }
