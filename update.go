@@ -41,7 +41,7 @@ func (c *Client) Update(
 	}
 	defer release()
 	return update{
-		read:   func() (*Record, error) { return c.Get(ctx, address) },
+		read:   func() (*Record, error) { return c.getNamed(ctx, address) },
 		change: change,
 		write: func(value []byte, precondition WriteOption) (*Record, error) {
 			return c.Put(ctx, key, name, value, append(slices.Clip(options), precondition)...)

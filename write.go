@@ -23,7 +23,8 @@ func (c *Client) Put(ctx context.Context, key *Key, name string, value []byte, o
 	return c.StartPut(ctx, key, name, value, options...).Saved()
 }
 
-// Delete saves a tombstone under name, like [Client.Put]. No older version can be served again.
+// Delete saves a tombstone under name, like [Client.Put]. No older version can be served again. It fails with ErrInvalid
+// if name was never written and is the address of a blob.
 func (c *Client) Delete(ctx context.Context, key *Key, name string, options ...WriteOption) (*Record, error) {
 	return c.StartDelete(ctx, key, name, options...).Saved()
 }
@@ -80,11 +81,21 @@ func (c *Client) startDraft(
 		draft.Owner, subject = *chosen.account, Address{*chosen.account, draft.Name}
 	}
 	draft.ExpiresAt = chosen.expiresAt
-	unsigned := *draft.toInternal()
+	unsigned, converted := *draft.toInternal(), chosen.toInternal()
+	converted.BlobKey = findDeletedBlob(Address{key.Owner(), draft.Name}, draft.Kind)
 	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return client.Put((*identity.Key)(key), unsigned, options, func(_ *record.Record, err error) { onDone(err) })
 	}
-	return c.startWrite(ctx, operation, subject, chosen.toInternal(), start)
+	return c.startWrite(ctx, operation, subject, converted, start)
+}
+
+// findDeletedBlob returns lookup.WriteOptions.BlobKey for a record of kind at address.
+func findDeletedBlob(address Address, kind Kind) *keyspace.Key {
+	blob, err := ParseBlobAddress(address.String())
+	if err != nil || kind != KindTombstone && kind != KindRevocation {
+		return nil
+	}
+	return new(blob.deriveKey())
 }
 
 // StartPublish begins a [Client.Publish].
@@ -115,7 +126,7 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, options lo
 	}
 	var subject any = fmt.Sprintf("%d records", len(records))
 	if len(records) == 1 {
-		subject = records[0].Address()
+		subject, options.BlobKey = records[0].Address(), findDeletedBlob(records[0].Address(), records[0].Kind)
 	}
 	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return client.Write(signed, options, onDone)

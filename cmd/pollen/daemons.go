@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net/netip"
+	"os"
 
 	"pollen.example/pollen"
 	"pollen.example/pollen/internal/capabilities"
@@ -72,10 +74,11 @@ func serveUntilStopped(ctx context.Context, running runningDaemon, directory str
 type peerCommand struct {
 	daemonFlags
 
-	Role          string         `help:"peer, or client to take no slots and hand over the current ones, as on a metered link." enum:"peer,client" default:"peer"`
-	PublicAddress netip.AddrPort `help:"Address at which others reach this peer. It disables NAT detection and the limit on NAT mappings." placeholder:"IP:PORT"`
-	MapPort       bool           `help:"Ask the home router to forward the port, with PCP, NAT-PMP or UPnP."`
-	Key           string         `help:"Key that signs the API's \"self\" records (default: owner.key in the data directory)." placeholder:"FILE" type:"path"`
+	Role           string         `help:"peer, or client to take no slots and hand over the current ones, as on a metered link." enum:"peer,client" default:"peer"`
+	PublicAddress  netip.AddrPort `help:"Address at which others reach this peer. It disables NAT detection and the limit on NAT mappings." placeholder:"IP:PORT"`
+	MapPort        bool           `help:"Ask the home router to forward the port, with PCP, NAT-PMP or UPnP."`
+	ExitWithParent bool           `help:"Stop when standard input ends, as a pipe does when the program that has started the peer exits." env:"-"`
+	Key            string         `help:"Key that signs the API's \"self\" records (default: owner.key in the data directory)." placeholder:"FILE" type:"path"`
 }
 
 func (c *peerCommand) Run(ctx context.Context) error {
@@ -99,6 +102,14 @@ func (c *peerCommand) Run(ctx context.Context) error {
 	p, err := peer.Start(network, options)
 	if err != nil {
 		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.ExitWithParent {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // An error ends the input too.
+			cancel()
+		}()
 	}
 	return serveUntilStopped(ctx, p, directory, options.Logger)
 }

@@ -41,11 +41,27 @@ type getCommand struct {
 	readFlags
 	hashFileFlag
 
-	Address recordAddress `arg:"" help:"OWNER/NAME."`
+	Addresses []recordAddress `arg:"" name:"address" help:"OWNER/NAME, or that of a blob. With several, print one line for each."`
+}
+
+func convertAddresses(arguments []recordAddress) (addresses []pollen.Address) {
+	for _, argument := range arguments {
+		addresses = append(addresses, pollen.Address(argument))
+	}
+	return addresses
 }
 
 func (c *getCommand) Run(ctx context.Context) error {
-	address := pollen.Address(c.Address)
+	addresses := convertAddresses(c.Addresses)
+	if len(addresses) > 1 && (c.Trace || c.HashFile != "") {
+		return fmt.Errorf("%w: --trace and --hash-file take one address, not %d", pollen.ErrInvalid, len(addresses))
+	}
+	if len(addresses) > 1 {
+		return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+			return c.printResults(client.GetBatch(ctx, addresses))
+		})
+	}
+	address := addresses[0]
 	return c.printValue(ctx, address, func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
 		return c.saveHash(func() (*pollen.Record, error) { return client.Get(ctx, address) })
 	})
@@ -80,11 +96,7 @@ func (c *watchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, client.Close()) }()
-	addresses := make([]pollen.Address, len(c.Addresses))
-	for index, address := range c.Addresses {
-		addresses[index] = pollen.Address(address)
-	}
-	results, err := client.Watch(ctx, addresses...)
+	results, err := client.Watch(ctx, convertAddresses(c.Addresses)...)
 	if err != nil {
 		return err
 	}

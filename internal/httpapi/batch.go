@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxBatchSize limits the addresses of one lookup or watch request.
+	// maxBatchSize limits the addresses of one lookup request.
 	maxBatchSize     = 1000
 	maxBatchBodySize = 2 << 20
 	// maxRunningAddresses limits the memory of all lookup requests, whose results wait for their clients.
@@ -23,8 +23,8 @@ const (
 	keepAliveInterval = 15 * time.Second
 )
 
-// parseAddresses returns the addresses in the query of a GET, or else in the JSON body.
-func (a *peerAPI) parseAddresses(r *http.Request) ([]pollen.Address, error) {
+// parseAddresses returns up to limit addresses in the query of a GET, or else in the JSON body.
+func (a *peerAPI) parseAddresses(r *http.Request, limit int) ([]pollen.Address, error) {
 	var request struct {
 		Addresses []string `json:"addresses"`
 	}
@@ -33,8 +33,8 @@ func (a *peerAPI) parseAddresses(r *http.Request) ([]pollen.Address, error) {
 	} else if err := ReadJSON(r, maxBatchBodySize, &request); err != nil {
 		return nil, err
 	}
-	if count := len(request.Addresses); count == 0 || count > maxBatchSize {
-		return nil, newBadRequest("the request has %d addresses, expected 1 to %d", count, maxBatchSize)
+	if count := len(request.Addresses); count == 0 || count > limit {
+		return nil, newBadRequest("the request has %d addresses, expected 1 to %d", count, limit)
 	}
 	addresses := make([]pollen.Address, len(request.Addresses))
 	for index, text := range request.Addresses {
@@ -54,7 +54,7 @@ func (a *peerAPI) newBatchRoute() Route {
 }
 
 func (a *peerAPI) lookUpBatch(w http.ResponseWriter, r *http.Request) error {
-	addresses, err := a.parseAddresses(r)
+	addresses, err := a.parseAddresses(r, maxBatchSize)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func writeResults(w io.Writer, results []pollen.Result) error {
 }
 
 func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
-	addresses, err := a.parseAddresses(r)
+	addresses, err := a.parseAddresses(r, maxRunningAddresses)
 	if err != nil {
 		return err
 	}
@@ -103,10 +103,18 @@ func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
 func serveWatch[T any](a *peerAPI, w http.ResponseWriter, r *http.Request, addressCount int, start func() (<-chan T, error)) error {
 	acquireContext, cancel := context.WithTimeout(r.Context(), watchSlotTimeout)
 	defer cancel()
-	if a.watchSlots.Acquire(acquireContext, int64(addressCount)) != nil {
+	partial, err := parseChoice(r, "partial", "false", "true")
+	if err != nil {
+		return err
+	}
+	slotCount := int64(min(addressCount, pollen.MaxWatches))
+	isAcquired := a.watchSlots.Acquire(acquireContext, slotCount) == nil
+	if isAcquired {
+		defer a.watchSlots.Release(slotCount)
+	}
+	if partial == "false" && (!isAcquired || addressCount > pollen.MaxWatches) {
 		return NewProblem(http.StatusTooManyRequests, "quota", "open watches would exceed the limit of %d addresses", pollen.MaxWatches)
 	}
-	defer a.watchSlots.Release(int64(addressCount))
 	results, err := start()
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"pollen.example/pollen"
@@ -17,10 +18,11 @@ func (a *peerAPI) getBlob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found, err := a.client.GetBlobAt(r.Context(), address)
-	if err != nil {
-		return err
+	if found == nil && errors.Is(err, pollen.ErrExpired) {
+		// The members have forgotten the blob, but its address determines its version.
+		found = &pollen.Record{Kind: pollen.KindBlob, Owner: address.Owner, Sequence: 1, ExpiresAt: address.ExpiresAt, ValueHash: address.ValueHash}
 	}
-	return writeValue(w, r, found, nil)
+	return writeValue(w, r, found, err)
 }
 
 func (a *peerAPI) postOwnBlob(w http.ResponseWriter, r *http.Request) error {

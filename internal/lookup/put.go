@@ -105,11 +105,21 @@ func (q *putQueue) startNext() {
 		count++
 	}
 	q.running, q.waiting = newKeyWrite(q, slices.Clone(q.waiting[:count])), q.waiting[count:]
-	if q.running.last.isInAccount() {
+	q.generation = 0
+	switch w := q.running; {
+	case w.last.isInAccount():
 		q.startInAccount()
-	} else {
-		q.generation = 0
-		q.running.start()
+	case w.last.options.BlobKey != nil && count == 1:
+		w.describeStep("while looking for a blob with this address")
+		w.cancelStep = q.client.checkNoBlob(q.key, *w.last.options.BlobKey, w.deadline, func(err error) {
+			if err != nil {
+				q.finishWrite(err)
+			} else {
+				w.start()
+			}
+		})
+	default:
+		w.start()
 	}
 }
 

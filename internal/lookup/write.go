@@ -34,6 +34,9 @@ type WriteOptions struct {
 	// saved write comes between that version and the record. It may run several times. A blob ignores it, and a
 	// revocation tests it without that guarantee.
 	Condition func(current GetResult) error
+	// BlobKey, if set, is that of the blob whose address looks like that of the only record, a deletion. The write fails
+	// if there is such a blob and no such name.
+	BlobKey *keyspace.Key
 	// OnAttempt, if set, runs once before each signed record leaves the client: to the members, or to the caller of a Put
 	// that a later one has replaced.
 	OnAttempt func(*record.Record)
@@ -60,9 +63,9 @@ type writeJob struct {
 	onDone   func(error)
 
 	// time is the latest network time that the job has measured, or zero.
-	time            timeSample
-	cancelTimeQuery env.Cancel
-	batches         []*batch
+	time       timeSample
+	cancelRead env.Cancel
+	batches    []*batch
 	// attempted holds the records that may be or become the latest version.
 	attempted map[*record.Record]bool
 	err       error
@@ -86,6 +89,16 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 		client: c, options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone,
 		attempted: map[*record.Record]bool{},
 	}
+	if options.BlobKey != nil {
+		job.cancelRead = c.checkNoBlob(newest[0].Key(), *options.BlobKey, job.deadline, func(err error) {
+			if err != nil {
+				onDone(err)
+			} else {
+				job.start(newest)
+			}
+		})
+		return job.stop
+	}
 	// Writers start at different ranges, so that a bulk load spreads over all groups.
 	offset := c.env.Random().IntN(len(newest))
 	job.start(slices.Concat(newest[offset:], newest[:offset]))
@@ -99,7 +112,7 @@ func (j *writeJob) start(records []*record.Record) {
 		j.startBatch(records, false)
 		return
 	}
-	j.cancelTimeQuery = j.client.timeQueries.awaitSample(records[index].Key(), j.deadline, func(sample timeSample, err error) {
+	j.cancelRead = j.client.timeQueries.awaitSample(records[index].Key(), j.deadline, func(sample timeSample, err error) {
 		for _, r := range records {
 			err = cmp.Or(err, j.checkExpiry(r, sample))
 		}
@@ -150,7 +163,7 @@ func (j *writeJob) markAttempted(records []*record.Record) {
 }
 
 func (j *writeJob) stop() {
-	j.cancelTimeQuery.Stop()
+	j.cancelRead.Stop()
 	for _, b := range j.batches {
 		b.cancel()
 	}

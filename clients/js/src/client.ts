@@ -205,7 +205,10 @@ export class PollenClient {
     const { key, account, idempotent = false } = options;
     const address = this.#normalizeAddress(`${account ?? key?.owner ?? this.owner}/${name}`);
     const [expiry, deadline] = [encodeExpiry(options), new Deadline(options)];
-    const read = async () => extractValue((await this.#lookUp([address], deadline))[0]);
+    const read = async () => {
+      const current = extractValue((await this.#lookUp([address], deadline))[0]);
+      return current?.kind === "blob" ? null : current;
+    };
     const write = (value: Buffer, precondition: Precondition) =>
       this.#writer.saveNamed(
         { kind: "value", name, value, key, account, expiry, headers: encodePrecondition(precondition) },
@@ -465,8 +468,11 @@ export class PollenClient {
     try {
       const record = decodeRecord(json.record);
       verifyRecord(this.networkId, record);
-      const isIntact = json.outcome !== "ok" || (record.kind === "value" && computeHash(record.value) === record.valueHash);
-      if (`${record.owner}/${record.name}` === address && isIntact)
+      const isBlob = record.kind === "blob";
+      const isIntact =
+        json.outcome !== "ok" || ((record.kind === "value" || isBlob) && computeHash(record.value) === record.valueHash);
+      const name = isBlob ? `${record.valueHash}${record.expiresAt ? `@${record.expiresAt}` : ""}` : record.name;
+      if (`${record.owner}/${name}` === (isBlob ? address.toLowerCase() : address) && isIntact)
         return { ...json, record: { ...record, hash: hashRecord(record) } } as Result;
       return { address, outcome: "invalid", detail: `the peer returned another record for ${address}` };
     } catch (error) {
@@ -484,7 +490,7 @@ function shareTimeout<Options extends RequestOptions>(options: Options): () => O
 /** Returns the record of result if that has a value, and throws if the read has failed. */
 function extractValue(result: Result): VerifiedRecord | null {
   if (result.outcome === "ok") return result.record;
-  if (result.record || result.outcome === "not_found" || result.outcome === "revoked") return null;
+  if (result.record || ["not_found", "revoked", "expired"].includes(result.outcome)) return null;
   throw new PollenError(result.outcome, result.detail);
 }
 

@@ -35,5 +35,7 @@ export type { Certificate, Kind, RecordJson, SignedRecord } from "./record.js";
 export type { Receipt } from "./receipt.js";
 export type { Precondition } from "./precondition.js";
 export type { Result, VerifiedRecord } from "./result.js";
+export { spawnPeer } from "./spawn.js";
+export type { SpawnOptions, SpawnedPeer } from "./spawn.js";
 export type { PeerStatus } from "./status.js";
 export type { Change } from "./update.js";

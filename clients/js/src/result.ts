@@ -6,11 +6,11 @@ export interface VerifiedRecord extends SignedRecord {
   hash: string;
 }
 
-/** The outcome of reading one address. A record has been verified. "revoked" has none if its account is deleted. */
+/** The outcome of reading one address. A record has been verified. "revoked" has none if its account is deleted, and "expired" if its blob is forgotten. */
 export type Result = { address: string } & (
   | { outcome: "ok" | "deleted" | "revoked" | "expired"; record: VerifiedRecord }
   | {
-      outcome: "not_found" | "revoked" | "signer_revoked" | "invalid" | "quota" | "unavailable";
+      outcome: "not_found" | "revoked" | "expired" | "signer_revoked" | "invalid" | "quota" | "unavailable";
       record?: undefined;
       detail: string;
     }

@@ -18,7 +18,7 @@ export async function* streamResults<Event>(
   let disconnectedAtMs: number | undefined;
   while (!signal?.aborted) {
     try {
-      for await (const json of connection.streamEvents<Event>(request, signal)) {
+      for await (const json of connection.streamEvents<Event>({ ...request, query: { partial: "true" } }, signal)) {
         disconnectedAtMs = undefined;
         yield json;
       }

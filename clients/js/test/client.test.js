@@ -11,7 +11,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-import { OwnerKey, PollenClient, deriveAccount, encodeRecord, hashRecord } from "../dist/index.js";
+import { OwnerKey, PollenClient, deriveAccount, encodeRecord, hashRecord, spawnPeer } from "../dist/index.js";
 
 const binDirectory = process.env.POLLEN_BIN_DIRECTORY ?? fileURLToPath(new URL("../../../bin", import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "pollen-js-"));
@@ -75,6 +75,34 @@ test("writes in an account until the device is revoked", async () => {
   assert.equal(await writer.get(`${account}/a/b`), null);
 });
 
+test("reports each address beyond the limit of watches", async () => {
+  const addresses = Array.from({ length: 1030 }, (_, index) => `self/watched${index}`);
+  const outcomes = [];
+  for await (const { outcome } of reader.watch(addresses)) if (outcomes.push(outcome) === addresses.length) break;
+  assert.equal(outcomes.filter((outcome) => outcome === "quota").length, 6);
+});
+
+test("spawns a peer that exits with its process", async () => {
+  const options = {
+    network: networkFlags[1],
+    dataDirectory: join(directory, "spawned"),
+    program: join(binDirectory, "pollen"),
+    flags: ["--role=client"],
+  };
+  const script = `const { spawnPeer } = await import(${JSON.stringify(new URL("../dist/index.js", import.meta.url))});
+    const { client } = await spawnPeer(${JSON.stringify(options)});
+    await client.put("spawned", process.argv[1]);
+    if (process.argv[1] === "killed") process.kill(process.pid, "SIGKILL");`;
+  for (const ending of ["returned", "killed"]) {
+    await once(spawn(process.execPath, ["--input-type=module", "-e", script, ending], { stdio: "inherit" }), "exit");
+    const { client, stop } = await spawnPeer(options);
+    assert.equal(String((await client.get("self/spawned"))?.value), ending);
+    await assert.rejects(spawnPeer({ ...options, timeoutMs: 8000 }), { code: "connection", message: /in use/ });
+    await stop();
+  }
+  await assert.rejects(spawnPeer({ ...options, program: join(directory, "missing") }), { code: "connection" });
+});
+
 for (const key of [undefined, new OwnerKey()]) {
   const signer = key ? "a local key" : "the peer's key";
   const owner = key?.owner ?? writer.owner;
@@ -90,6 +118,18 @@ for (const key of [undefined, new OwnerKey()]) {
       await writer.delete(name, { key });
       assert.equal(await reader.get(`${owner}/${name}`), null);
     }
+  });
+
+  test(`takes the address of a blob of ${signer} for no name`, async () => {
+    const { valueHash, expiresAt } = await writer.putBlob("blob", { key, lifetimeMs: 3_600_000 });
+    const name = `${valueHash}@${Number(expiresAt) / 1000}`;
+    const results = await reader.getBatch([`${owner}/${name}`, `${owner}/${valueHash}`]);
+    assert.deepEqual([String(results[0].record?.value), results[1].outcome], ["blob", "not_found"]);
+    await assert.rejects(writer.delete(name, { key }), { code: "invalid", outcomeUnknown: false });
+    await writer.delete(valueHash, { key });
+    await writer.update(name, (current) => current?.value ?? "name", { key });
+    assert.equal(String((await reader.get(`${owner}/${name}`))?.value), "name");
+    await writer.delete(name, { key });
   });
 
   test(`saves large values with ${signer} in the format of the Go client`, async () => {
