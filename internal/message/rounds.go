@@ -2,6 +2,7 @@ package message
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"math/bits"
 	"time"
 
@@ -94,7 +95,7 @@ func (s *ReadSubject) ComputeID() ring.Hash {
 	return sha256.Sum256(wire.Append([]byte(subjectDomain), s))
 }
 
-// ShortID is the start of an identity.ID or of the result of ReadSubject.ComputeID. It only selects among known values.
+// ShortID is the start of an identity.ID. It only selects among the members of a group.
 type ShortID [4]byte
 
 // Code implements wire.Value.
@@ -137,6 +138,15 @@ func (m *SharedRead) Code(c *wire.Codec) {
 	c.Flags(&m.IsFallback, &m.NeedsNoQuorum, &m.NeedsValues)
 	wire.Slice(c, &m.Known, MaxReadKeys)
 	c.Require(len(m.Known) == len(m.Keys), "version and key counts differ")
+}
+
+// ComputeID also covers the choice of members, so that the result of a few cannot pass for that of a whole round.
+func (m *SharedRead) ComputeID() ring.Hash {
+	id := m.ReadSubject.ComputeID()
+	if m.VoteCount == 0 {
+		return id
+	}
+	return sha256.Sum256(binary.AppendUvarint(append(id[:], m.VoteCount), uint64(m.Skipped)))
 }
 
 // ReadAck is the immediate answer to a SharedRead.
@@ -245,8 +255,12 @@ func (m *ReadResult) Verify(reader *voteauth.Reader, subject *ReadSubject, confi
 	return seen & reader.Verify(&m.Proof, func(slot int) (identity.ID, [32]byte) { return config.Members[slot].ID, digests[slot] })
 }
 
+// RelayID names a RelayedRead. The entry draws it, because a client could make two hashes collide.
+type RelayID [4]byte
+
 // RelayedRead is a one-way message from an entry to the leader that it has chosen.
 type RelayedRead struct {
+	ID RelayID
 	ReadSubject
 	Ref ring.Ref
 	// IsPooled allows the leader to hold the read until others share its round.
@@ -255,6 +269,7 @@ type RelayedRead struct {
 
 // Code implements wire.Value.
 func (m *RelayedRead) Code(c *wire.Codec) {
+	c.Fixed(m.ID[:])
 	m.ReadSubject.Code(c)
 	m.Ref.Code(c)
 	c.Flags(&m.IsPooled)
@@ -262,14 +277,14 @@ func (m *RelayedRead) Code(c *wire.Codec) {
 
 // RelayedResult answers one RelayedRead.
 type RelayedResult struct {
-	ID ShortID
+	ID RelayID
 	// Result is nil if the leader declines the read.
 	Result *ReadResult
 }
 
 // Code implements wire.Value.
 func (r *RelayedResult) Code(c *wire.Codec) {
-	r.ID.Code(c)
+	c.Fixed(r.ID[:])
 	wire.Optional(c, &r.Result)
 }
 
@@ -338,10 +353,20 @@ func (m *Round) Code(c *wire.Codec) {
 	c.Require(len(m.Reads) > 0, "round has no read")
 }
 
-// ComputeChecksum returns the RoundKey.Checksum of vote.
-func (m *Round) ComputeChecksum(vote *Vote) [2]byte {
-	hash := sha256.Sum256(wire.Append(append(make([]byte, 0, 64), m.Salt[:]...), vote))
+// ComputeChecksum returns the RoundKey.Checksum of vote on the whole key.
+func (m *Round) ComputeChecksum(key keyspace.Key, vote *Vote) [2]byte {
+	hash := sha256.Sum256(wire.Append(append(append(make([]byte, 0, 96), m.Salt[:]...), key[:]...), vote))
 	return [2]byte(hash[:])
+}
+
+// HashKeys returns the RoundReply.KeyHash of a member that has resolved the reads of m to subjects.
+func (m *Round) HashKeys(subjects []ReadSubject) [4]byte {
+	buffer := m.Salt[:]
+	for index := range subjects {
+		buffer = wire.Append(buffer, &subjects[index])
+	}
+	hash := sha256.Sum256(buffer)
+	return [4]byte(hash[:])
 }
 
 // RoundReply answers a Round.
@@ -351,7 +376,9 @@ type RoundReply struct {
 	// UtilizationPercent is that of the member's processor or uplink, whichever is higher.
 	UtilizationPercent uint8
 	// Deltas is in the order of the reads. It omits the empty ones at its end.
-	Deltas        []VoteDelta
+	Deltas []VoteDelta
+	// KeyHash accompanies Deltas. It tells another vote from a vote on another key with the same abbreviation.
+	KeyHash       [4]byte
 	Authenticator voteauth.Authenticator
 }
 
@@ -361,13 +388,15 @@ func (m *RoundReply) Code(c *wire.Codec) {
 		return
 	}
 	wire.Uint(c, &m.UtilizationPercent)
-	wire.Slice(c, &m.Deltas, MaxRoundReads)
+	if wire.Slice(c, &m.Deltas, MaxRoundReads); len(m.Deltas) > 0 {
+		c.Fixed(m.KeyHash[:])
+	}
 	m.Authenticator.Code(c)
 }
 
 // Disclosure is a one-way message with the secret of a read that has ended, and whose result had invalid votes.
 type Disclosure struct {
-	// ID is the result of ReadSubject.ComputeID.
+	// ID is the result of SharedRead.ComputeID.
 	ID     ring.Hash
 	Secret voteauth.Secret
 }

@@ -20,16 +20,17 @@ func (s *Server) handleDisclosure(request *rpc.Request, m *message.Disclosure) {
 		return
 	}
 	reader := voteauth.OpenReader(s.networkID, m.Secret)
-	if reader.Challenge != read.Challenge {
+	config := s.findResultConfig(read, read.result)
+	if reader.Challenge != read.Challenge || config == nil {
 		return
 	}
 	read.isAudited = true
-	invalid := read.result.Proof.Voters &^ read.result.Verify(reader, &read.ReadSubject, read.config)
+	invalid := read.result.Proof.Voters &^ read.result.Verify(reader, &read.ReadSubject, config)
 	switch {
-	case invalid == 0:
+	case invalid == 0 || read.supplier == nil && invalid.Count() > config.FaultLimit():
 	case read.supplier == nil:
 		for slot := range invalid.All() {
-			s.openPeer(read.config.Members[slot].ID).asVoter.excludedUntil = s.env.Now() + forgerExclusion
+			s.openPeer(config.Members[slot].ID).asVoter.excludedUntil = s.env.Now() + forgerExclusion
 		}
 	default:
 		s.transport.Send(read.config.Contact(read.supplier.slot), m)

@@ -2,6 +2,8 @@ package rounds
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 
 	"pollen.example/pollen/internal/message"
@@ -26,7 +28,8 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		request.Reply(&message.ReadAck{})
 		return
 	}
-	known := s.reads[m.ComputeID()]
+	id := m.ComputeID()
+	known := s.reads[id]
 	if known == nil && s.voter.ShedSharedRead(request, m) {
 		return
 	}
@@ -35,14 +38,11 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		// The client asks for the records of a read that has been admitted.
 		work.Bytes, work.Level = keyCost*len(m.Keys), 0
 	}
-	var read *servedRead
-	if request.Admit(work) {
-		read = s.openRead(request, &m.ReadSubject, config)
-	}
-	if read == nil {
+	if !request.Admit(work) {
 		request.Reply(&message.Busy{})
 		return
 	}
+	read := s.openRead(request, id, &m.ReadSubject, config)
 	votes := s.castVotes(&m.ReadSubject, m.Ref)
 	switch {
 	case m.NeedsNoQuorum && !slices.ContainsFunc(votes, func(vote message.Vote) bool { return vote.Version.Sequence == 0 }):
@@ -88,7 +88,7 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 	if read.isLed || read.relay != nil {
 		return
 	}
-	if len(m.Entries) == 0 {
+	if len(m.Entries) == 0 || m.VoteCount > 0 {
 		if m.Ref == read.config.Ref {
 			read.voteCount, read.skipped = int(m.VoteCount), m.Skipped
 		}
@@ -121,9 +121,7 @@ func (s *Server) routeRead(read *servedRead) {
 	if slices.Index(read.entries, read.config.FindSlot(s.transport.Self())) >= message.MaxPooledEntries {
 		return
 	}
-	// Clients prefer the first monitors as entries, so the last ones have the upload to spare.
-	candidates := slices.Collect(read.config.Monitors().All())
-	slices.Reverse(candidates)
+	candidates := listPoolCandidates(read.config)
 	slices.SortStableFunc(candidates, compareTrust)
 	for _, slot := range candidates {
 		if levels[slot] <= max(accusedOnce, levels[candidates[0]]) && s.offerRead(read, slot) {
@@ -134,12 +132,27 @@ func (s *Server) routeRead(read *servedRead) {
 	s.leadRead(read, s.computeHold())
 }
 
+// listPoolCandidates returns the monitors in an order that survives a change of the others. It depends on the range, so
+// nobody can choose an identity that comes first.
+func listPoolCandidates(config *ring.Config) []int {
+	var ranks [ring.MaxGroupSize]uint64
+	slots := slices.Collect(config.Monitors().All())
+	for _, slot := range slots {
+		ranks[slot] = rand.NewPCG(binary.LittleEndian.Uint64(config.Members[slot].ID[:]), config.Prefix.Bits).Uint64() >> 1
+		if !config.Members[slot].IsReachable() {
+			ranks[slot] |= 1 << 63
+		}
+	}
+	slices.SortFunc(slots, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return slots
+}
+
 // offerRead makes the member in slot the leader of read unless it lacks the capacity, and reports whether it has.
 func (s *Server) offerRead(read *servedRead, slot int) bool {
 	id := read.config.Members[slot].ID
 	switch {
 	case id == s.transport.Self():
-		if !s.acceptsRead(read, read.isPooled) {
+		if !s.acceptsRead(read.id, read.isPooled) {
 			return false
 		}
 		s.leadRead(read, s.selectHold(read.isPooled))

@@ -19,6 +19,10 @@ const (
 	minRoundInterval = 10 * time.Millisecond
 	// maxMessageSize keeps a Round with abbreviated keys, and a RelayedResults, within one datagram.
 	maxMessageSize = 1050
+	// keyOverhead is the size of the flags and the checksum of a key.
+	keyOverhead = 3
+	// A round starts early once its queries would take maxRoundUpload to leave.
+	maxRoundUpload = 170 * time.Millisecond
 )
 
 // queue holds the reads of one configuration that wait for a round.
@@ -31,37 +35,36 @@ type queue struct {
 }
 
 func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead) {
-	config := s.voter.SelectConfig(m.Keys[0], m.Ref)
-	if config == nil || config.FindSlot(request.From) < 0 {
-		if request.Verified {
-			s.declineRead(request.GetSender(), m)
-		}
-		return
-	}
-	read := s.openRead(request, &m.ReadSubject, config)
-	slot := -1
+	config, declined := s.voter.SelectConfig(m.Keys[0], m.Ref), []message.RelayedResult{{ID: m.ID}}
+	id := m.ComputeID()
+	read := s.reads[id]
 	if read != nil {
-		slot = read.config.FindSlot(request.From)
+		config = read.config
+	}
+	slot := -1
+	if config != nil {
+		slot = config.FindSlot(request.From)
 	}
 	switch {
-	case slot < 0 || !read.isLed && !s.admitRelayedRead(request, read, m):
-		s.declineRead(config.Contact(config.FindSlot(request.From)), m)
-	case read.isLed && read.result != nil:
-		s.sendResults(read.config.Contact(slot), []message.RelayedResult{{ID: message.ShortID(read.id[:]), Result: read.result}})
+	case slot < 0 && !request.Verified:
+	case slot < 0:
+		s.sendResults(request.GetSender(), declined)
+	case read != nil && read.result != nil && read.supplier == nil:
+		s.sendResults(config.Contact(slot), []message.RelayedResult{{ID: m.ID, Result: read.result}})
+	case (read == nil || !read.isLed) && !s.admitRelayedRead(request, id, m):
+		s.sendResults(config.Contact(slot), declined)
 	default:
-		read.relayers = read.relayers.With(slot)
+		read = s.openRead(request, id, &m.ReadSubject, config)
+		if read.relayers == nil {
+			read.relayers = map[int]message.RelayID{}
+		}
+		read.relayers[slot] = m.ID
 		s.leadRead(read, s.selectHold(m.IsPooled))
 	}
 }
 
-func (s *Server) admitRelayedRead(request *rpc.Request, read *servedRead, m *message.RelayedRead) bool {
-	return s.acceptsRead(read, m.IsPooled) &&
-		request.Admit(overload.Work{Class: overload.ClassRead, Bytes: keyCost * len(m.Keys)})
-}
-
-func (s *Server) declineRead(entry ring.Contact, m *message.RelayedRead) {
-	id := m.ComputeID()
-	s.sendResults(entry, []message.RelayedResult{{ID: message.ShortID(id[:])}})
+func (s *Server) admitRelayedRead(request *rpc.Request, id ring.Hash, m *message.RelayedRead) bool {
+	return s.acceptsRead(id, m.IsPooled) && request.Admit(overload.Work{Class: overload.ClassRead, Bytes: readCost/4 + keyCost*len(m.Keys)})
 }
 
 func (s *Server) selectHold(isPooled bool) time.Duration {
@@ -81,13 +84,14 @@ func (s *Server) leadRead(read *servedRead, hold time.Duration) {
 		s.startRound([]*servedRead{read})
 		return
 	}
-	ref, size := read.config.Ref, voteauth.ChallengeSize+len(read.Keys)*(message.AbbreviatedKeySize+3)
+	ref, size := read.config.Ref, s.estimateSize(read)
 	q := s.queues[ref]
 	if q == nil {
 		q = new(queue)
 		s.queues[ref] = q
 	}
-	if q.size+size > maxMessageSize || len(q.reads) == message.MaxRoundReads {
+	maxSize := min(int(maxRoundUpload.Seconds()*float64(s.transport.GetUploadRate()))/read.config.Quorum(), maxMessageSize)
+	if len(q.reads) > 0 && q.size+size > maxSize || len(q.reads) == message.MaxRoundReads {
 		s.flushQueue(ref, q)
 	}
 	q.reads, q.size = append(q.reads, read), q.size+size
@@ -96,6 +100,17 @@ func (s *Server) leadRead(read *servedRead, hold time.Duration) {
 		q.cancelStart.Stop()
 		q.dueAt, q.cancelStart = dueAt, s.env.After(dueAt-s.env.Now(), func() { s.flushQueue(ref, q) })
 	}
+}
+
+// estimateSize returns the bytes that read adds to a Round.
+func (s *Server) estimateSize(read *servedRead) int {
+	size := voteauth.ChallengeSize
+	for _, key := range read.Keys {
+		if size += keyOverhead + message.AbbreviatedKeySize; !s.canAbbreviate(key) {
+			size += len(key) - message.AbbreviatedKeySize
+		}
+	}
+	return size
 }
 
 // flushQueue starts a round with the reads of q, and deletes q once it has been empty for a time.
@@ -110,14 +125,16 @@ func (s *Server) flushQueue(ref ring.Ref, q *queue) {
 func (s *Server) publishResults(reads []*servedRead, results []*message.ReadResult, isFinal bool) {
 	var relayers ring.Slots
 	for index, read := range reads {
-		relayers |= read.relayers
+		for slot := range read.relayers {
+			relayers = relayers.With(slot)
+		}
 		s.deliverResult(read, results[index], isFinal)
 	}
 	for slot := range relayers.All() {
 		var answers []message.RelayedResult
 		for index, read := range reads {
-			if read.relayers.Has(slot) {
-				answers = append(answers, message.RelayedResult{ID: message.ShortID(read.id[:]), Result: results[index]})
+			if id, isRelayer := read.relayers[slot]; isRelayer {
+				answers = append(answers, message.RelayedResult{ID: id, Result: results[index]})
 			}
 		}
 		s.sendResults(reads[0].config.Contact(slot), answers)

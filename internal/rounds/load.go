@@ -75,14 +75,14 @@ func (s *Server) getGroupUtilization() float64 {
 }
 
 // drawShare returns a number in [0, 1) that is the same at all peers for one read and one salt.
-func drawShare(read *servedRead, salt identity.ID) float64 {
-	generator := rand.NewPCG(binary.LittleEndian.Uint64(read.id[8:]), binary.LittleEndian.Uint64(salt[:])^binary.LittleEndian.Uint64(read.id[16:]))
+func drawShare(id ring.Hash, salt identity.ID) float64 {
+	generator := rand.NewPCG(binary.LittleEndian.Uint64(id[8:]), binary.LittleEndian.Uint64(salt[:])^binary.LittleEndian.Uint64(id[16:]))
 	return float64(generator.Uint64()>>11) / (1 << 53)
 }
 
 // shouldPool reports whether the group is too busy to give read a round of its own. Entries with similar views agree on most reads.
 func (s *Server) shouldPool(read *servedRead) bool {
-	return drawShare(read, identity.ID{}) < s.getPooledShare()
+	return drawShare(read.id, identity.ID{}) < s.getPooledShare()
 }
 
 func (s *Server) getPooledShare() float64 {
@@ -147,15 +147,15 @@ func (s *Server) getShares() message.Shares {
 	return shares
 }
 
-// isInShare reports whether leader accepts read while it advertises shares. It drops the near reads in the order in which entries pool them.
-func isInShare(read *servedRead, leader identity.ID, shares message.Shares, isPooled bool) bool {
+// isInShare reports whether leader accepts the read id while it advertises shares. It drops the near reads in the order in which entries pool them.
+func isInShare(id ring.Hash, leader identity.ID, shares message.Shares, isPooled bool) bool {
 	if isPooled {
-		return drawShare(read, leader)*message.FullShare < float64(shares.Pooled)
+		return drawShare(id, leader)*message.FullShare < float64(shares.Pooled)
 	}
-	return (1-drawShare(read, identity.ID{}))*message.FullShare <= float64(shares.Near)
+	return (1-drawShare(id, identity.ID{}))*message.FullShare <= float64(shares.Near)
 }
 
-// acceptsRead reports whether the local peer has the capacity to lead read.
-func (s *Server) acceptsRead(read *servedRead, isPooled bool) bool {
-	return isInShare(read, s.transport.Self(), s.getShares(), isPooled) && s.transport.GetQueueDelay() < maxLeaderQueue
+// acceptsRead reports whether the local peer has the capacity to lead the read id.
+func (s *Server) acceptsRead(id ring.Hash, isPooled bool) bool {
+	return isInShare(id, s.transport.Self(), s.getShares(), isPooled) && s.transport.GetQueueDelay() < maxLeaderQueue
 }

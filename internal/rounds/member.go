@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -52,6 +53,11 @@ func (s *Server) ResolveSubjects(m *message.Round) []message.ReadSubject {
 	return subjects
 }
 
+func (s *Server) canAbbreviate(key keyspace.Key) bool {
+	resolved, isUnique := s.voter.ResolveKey(key.Prefix(8 * message.AbbreviatedKeySize))
+	return isUnique && resolved == key
+}
+
 // castVotes returns the present vote on each key of subject. No vote is cached: it must be younger than the challenge.
 func (s *Server) castVotes(subject *message.ReadSubject, preferred ring.Ref) []message.Vote {
 	votes := make([]message.Vote, len(subject.Keys))
@@ -69,13 +75,16 @@ func (s *Server) BuildReply(m *message.Round, subjects []message.ReadSubject, vo
 		items[readIndex] = subjects[readIndex].BuildItem(votes[readIndex])
 		var delta message.VoteDelta
 		for keyIndex, vote := range votes[readIndex] {
-			if m.ComputeChecksum(&vote) != m.Reads[readIndex].Keys[keyIndex].Checksum {
+			if m.ComputeChecksum(subjects[readIndex].Keys[keyIndex], &vote) != m.Reads[readIndex].Keys[keyIndex].Checksum {
 				delta.Differing, delta.Votes = delta.Differing|1<<keyIndex, append(delta.Votes, vote)
 			}
 		}
 		if delta.Differing != 0 {
 			reply.Deltas = append(append(reply.Deltas, make([]message.VoteDelta, readIndex-len(reply.Deltas))...), delta)
 		}
+	}
+	if len(reply.Deltas) > 0 {
+		reply.KeyHash = m.HashKeys(subjects)
 	}
 	reply.Authenticator = s.signer.Authenticate(items)
 	return reply

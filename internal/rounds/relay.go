@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -39,18 +40,19 @@ type relay struct {
 
 type relayKey struct {
 	leader identity.ID
-	id     message.ShortID
+	id     message.RelayID
 }
 
 // mayAccept reports whether read is in the share that the leader id has recently advertised.
 func (s *Server) mayAccept(read *servedRead, id identity.ID) bool {
 	state := &s.openPeer(id).asLeader
-	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read, id, state.shares, read.isPooled)
+	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read.id, id, state.shares, read.isPooled)
 }
 
 func (s *Server) relayRead(read *servedRead, slot int) {
 	leader := read.config.Contact(slot)
-	r := &relay{relayKey: relayKey{leader.ID, message.ShortID(read.id[:])}, read: read, slot: slot, isPooled: read.isPooled, sentAt: s.env.Now()}
+	r := &relay{relayKey: relayKey{leader: leader.ID}, read: read, slot: slot, isPooled: read.isPooled, sentAt: s.env.Now()}
+	binary.LittleEndian.PutUint32(r.id[:], s.env.Random().Uint32())
 	s.sendRelay(r)
 	r.rtt = s.estimateLeaderRTT(leader, r.isPooled) + s.transport.GetQueueDelay()
 	timeout := s.computeDueTime(r, s.load.roundTime) - r.sentAt + 2*fanout.ComputeLoadExtension(s.transport)
@@ -96,7 +98,7 @@ func (s *Server) repeatRelay(r *relay) {
 
 func (s *Server) sendRelay(r *relay) {
 	read := r.read
-	s.transport.Send(read.config.Contact(r.slot), &message.RelayedRead{ReadSubject: read.ReadSubject, Ref: read.config.Ref, IsPooled: r.isPooled})
+	s.transport.Send(read.config.Contact(r.slot), &message.RelayedRead{ID: r.id, ReadSubject: read.ReadSubject, Ref: read.config.Ref, IsPooled: r.isPooled})
 }
 
 // estimateLeaderRTT returns the longest round trip to leader that is excusable, and measures it if it is unknown.
@@ -186,9 +188,20 @@ func (s *Server) rateResult(r *relay) {
 	}
 }
 
+// findResultConfig returns the configuration of result, or nil unless the local peer votes in it.
+func (s *Server) findResultConfig(read *servedRead, result *message.ReadResult) *ring.Config {
+	if result.Ref == read.config.Ref {
+		return read.config
+	}
+	if config := s.voter.SelectConfig(read.Keys[0], result.Ref); config != nil && config.Ref == result.Ref {
+		return config
+	}
+	return nil
+}
+
 // isCompleteResult reports whether result would decide read if its votes are authentic.
 func (s *Server) isCompleteResult(read *servedRead, result *message.ReadResult) bool {
-	if len(result.Base) != len(read.Keys) {
+	if len(result.Base) != len(read.Keys) || s.findResultConfig(read, result) == nil {
 		return false
 	}
 	useful := listUseful(read, result, s.castVotes(&read.ReadSubject, read.config.Ref))

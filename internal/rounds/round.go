@@ -34,6 +34,7 @@ type round struct {
 	items []voteauth.Item
 	// request has abbreviated keys, and wholeRequest has none.
 	request, wholeRequest *message.Round
+	keyHash               [4]byte
 	// voteCount is the number of useful votes that each read needs.
 	voteCount int
 	startedAt time.Duration
@@ -88,21 +89,22 @@ func (r *round) buildRequests() {
 	r.wholeRequest = &message.Round{Ref: r.config.Ref}
 	binary.LittleEndian.PutUint16(r.wholeRequest.Salt[:], uint16(s.env.Random().Uint32()))
 	var abbreviated []message.RoundRead
+	var subjects []message.ReadSubject
 	for _, read := range r.reads {
 		votes := s.castVotes(&read.ReadSubject, r.config.Ref)
 		r.results, r.items = append(r.results, message.ReadResult{Ref: r.config.Ref, Base: votes}), append(r.items, read.BuildItem(votes))
+		subjects = append(subjects, read.ReadSubject)
 		whole := message.RoundRead{Challenge: read.Challenge, ReadTerms: read.ReadTerms}
 		short := whole
 		for index, key := range read.Keys {
-			named := message.RoundKey{Key: key, Checksum: r.wholeRequest.ComputeChecksum(&votes[index])}
+			named := message.RoundKey{Key: key, Checksum: r.wholeRequest.ComputeChecksum(key, &votes[index])}
 			whole.Keys = append(whole.Keys, named)
-			resolved, isUnique := s.voter.ResolveKey(key.Prefix(8 * message.AbbreviatedKeySize))
-			named.IsAbbreviated = isUnique && resolved == key
+			named.IsAbbreviated = s.canAbbreviate(key)
 			short.Keys = append(short.Keys, named)
 		}
 		r.wholeRequest.Reads, abbreviated = append(r.wholeRequest.Reads, whole), append(abbreviated, short)
 	}
-	r.request = new(*r.wholeRequest)
+	r.request, r.keyHash = new(*r.wholeRequest), r.wholeRequest.HashKeys(subjects)
 	r.request.Reads = abbreviated
 }
 
@@ -154,12 +156,12 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 		wait.End()
 		switch {
 		case err != nil || r.answered.Has(slot):
-		case !reply.NeedsKeys:
+		case !reply.NeedsKeys && (len(reply.Deltas) == 0 || reply.KeyHash == r.keyHash):
 			voter.addReplyTime(s.env.Now() - sentAt)
 			r.addVotes(slot, reply)
 		case request == r.request && !r.isDone:
 			r.askMember(slot, r.wholeRequest, isCounted)
-		default:
+		case request == r.request:
 			// The member lacks a record, which is no failure.
 			r.asked = r.asked.Without(slot)
 		}

@@ -13,7 +13,6 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rounds"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/slowtest"
@@ -103,14 +102,14 @@ func TestIdleGroupHoldsNoRead(t *testing.T) {
 func TestCostOfAReadFallsAsTheUtilizationRises(t *testing.T) {
 	slowtest.Skip(t)
 	previousCount := 1000
-	for _, utilization := range []float64{0.1, 0.28, 0.5} {
+	for _, utilization := range []float64{0.1, 0.32, 0.9} {
 		g := startGroup(t)
 		setUtilization(g.members, utilization)
 		g.runReads(warmUpReadCount, time.Second)
 		latencies, datagramCount := g.runReads(40, 120*time.Millisecond)
 		t.Log("utilization, datagrams and highest latency:", utilization, datagramCount, slices.Max(latencies))
 		require.Less(t, datagramCount, previousCount*4/5)
-		require.Less(t, slices.Max(latencies), maxIdleLatency+rounds.BusyHold)
+		require.Less(t, slices.Max(latencies), maxIdleLatency+message.MaxHold)
 		previousCount = datagramCount
 	}
 	require.Less(t, previousCount, 50)
@@ -196,7 +195,9 @@ func TestEntriesPassOverAFaultyLeader(t *testing.T) {
 func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 	g := startGroup(t)
 	setUtilization(g.members, 0.5)
-	const first, second = ring.MaxMonitors - 1, ring.MaxMonitors - 2
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	first := slices.IndexFunc(g.members, func(p *static.Peer) bool { return static.CountSent([]*static.Peer{p}, "round") > 0 })
+	accuser := g.members[(first+1)%ring.MaxMonitors]
 	accusation := &message.Accusation{Ref: g.proof.Config().Ref, Leader: g.members[first].Endpoint.Self(), Seconds: 60}
 	sendAccusation := func(accuser *static.Peer) {
 		for slot := range g.proof.Config().Monitors().All() {
@@ -211,11 +212,11 @@ func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 	}
 	sendAccusation(g.addReader())
 	require.NotZero(t, countRounds(first), "a client has no say")
-	sendAccusation(g.members[10])
+	sendAccusation(accuser)
 	require.Zero(t, countRounds(first))
 	// A monitor can displace only one leader.
-	accusation.Leader = g.members[second].Endpoint.Self()
-	sendAccusation(g.members[10])
+	accusation.Leader = g.members[(first+2)%ring.MaxMonitors].Endpoint.Self()
+	sendAccusation(accuser)
 	require.NotZero(t, countRounds(first))
 	require.Equal(t, 2, g.countLeaders())
 }
@@ -281,4 +282,40 @@ func TestFalseDisclosureExcludesNobody(t *testing.T) {
 	before := static.CountSent(g.members[leader:leader+1], "round")
 	g.runReads(1, 0)
 	require.Less(t, static.CountSent(g.members[leader:leader+1], "round")-before, uint64(g.proof.Config().Quorum()+6))
+}
+
+func (g *testGroup) buildSubject(index int) message.ReadSubject {
+	return message.ReadSubject{Challenge: voteauth.NewReader(g.Parameters.ID, g.Random()).Challenge, Keys: []keyspace.Key{g.records[index].Key()}}
+}
+
+func TestFloodOfRelayedReadsRefusesNoClient(t *testing.T) {
+	slowtest.Skip(t)
+	g := startGroup(t)
+	flooder, entries := g.members[ring.MaxMonitors], g.addReader().Router.ListEntries(g.records[0].Key())
+	flooder.Endpoint.SetUploadLimit(100_000_000)
+	subject := g.buildSubject(0)
+	for index := range 6000 {
+		subject.Challenge[0], subject.Challenge[1] = byte(index), byte(index>>8)
+		for _, entry := range entries {
+			flooder.Endpoint.Send(entry.Contact, &message.RelayedRead{ReadSubject: subject, Ref: g.proof.Config().Ref})
+		}
+		g.RunFor(time.Second / 2000)
+	}
+	g.RequireRecord(g.addReader(), g.records[1])
+	require.Zero(t, static.CountSent(g.members, "busy"))
+}
+
+func TestResultOfAFewVotesCannotFrameALeader(t *testing.T) {
+	g := startGroup(t)
+	client, leader := g.addReader(), g.proof.Config().Contact(0)
+	for range 4 {
+		few := &message.SharedRead{ReadSubject: g.buildSubject(0), Ref: g.proof.Config().Ref, VoteCount: 1, Known: make([]record.Version, 1)}
+		client.Endpoint.Call(leader, few, rpc.CallOptions{}, func(message.Message, error) {})
+		g.RunFor(200 * time.Millisecond)
+		whole := &message.SharedRead{ReadSubject: few.ReadSubject, Entries: []message.ShortID{message.ShortenID(leader.ID)}, Known: few.Known}
+		client.Endpoint.Call(g.proof.Config().Contact(1), whole, rpc.CallOptions{}, func(message.Message, error) {})
+		g.RunFor(time.Second)
+	}
+	require.NotZero(t, static.CountSent(g.members[1:2], "relayed_read"))
+	require.Zero(t, static.CountSent(g.members, "accusation"))
 }

@@ -44,7 +44,7 @@ type Server struct {
 	signer    *voteauth.Signer
 	voter     *replica.Replica
 
-	// reads is indexed by ReadSubject.ComputeID, and history holds the same reads, the oldest first.
+	// reads is indexed by SharedRead.ComputeID, and history holds the same reads, the oldest first.
 	reads   map[ring.Hash]*servedRead
 	history []*servedRead
 	// relayed holds the reads for which a leader may still send a result.
@@ -98,9 +98,9 @@ type servedRead struct {
 	voteCount int
 	skipped   ring.Slots
 
-	// clients and relayers wait for the result. The latter are slots of config.
+	// clients and relayers wait for the result. The latter are indexed by their slots in config.
 	clients  []*rpc.Request
-	relayers ring.Slots
+	relayers map[int]message.RelayID
 	// entries are the slots of the client's entries, and declined those of the leaders that have declined the read.
 	entries  []int
 	declined ring.Slots
@@ -116,11 +116,13 @@ type servedRead struct {
 	isAudited bool
 }
 
-// openRead returns the state of subject, or nil if the table is full.
-func (s *Server) openRead(request *rpc.Request, subject *message.ReadSubject, config *ring.Config) *servedRead {
-	id := subject.ComputeID()
-	if read := s.reads[id]; read != nil || len(s.reads) >= maxReads {
+// openRead returns the state of the admitted read id. A full table forgets its oldest read, which has probably ended.
+func (s *Server) openRead(request *rpc.Request, id ring.Hash, subject *message.ReadSubject, config *ring.Config) *servedRead {
+	if read := s.reads[id]; read != nil {
 		return read
+	}
+	if len(s.history) == maxReads {
+		s.forgetOldestRead()
 	}
 	read := &servedRead{ReadSubject: *subject, id: id, config: config, createdAt: s.env.Now(), cause: request}
 	s.reads[id], s.history = read, append(s.history, read)
@@ -130,12 +132,16 @@ func (s *Server) openRead(request *rpc.Request, subject *message.ReadSubject, co
 	return read
 }
 
+func (s *Server) forgetOldestRead() {
+	delete(s.reads, s.history[0].id)
+	s.endRelay(s.history[0].relay)
+	s.history[0], s.history = nil, s.history[1:]
+}
+
 // expireReads forgets old reads, several in each wake-up.
 func (s *Server) expireReads() {
 	for len(s.history) > 0 && s.env.Now()-s.history[0].createdAt >= readLifetime/2 {
-		delete(s.reads, s.history[0].id)
-		s.endRelay(s.history[0].relay)
-		s.history[0], s.history = nil, s.history[1:]
+		s.forgetOldestRead()
 	}
 	if len(s.history) > 0 {
 		s.env.After(readLifetime/2, s.expireReads)
