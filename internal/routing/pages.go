@@ -225,7 +225,7 @@ func (r *Router) handlePageRequest(request *rpc.Request, m *message.PageRequest)
 // RestoreDirectory sets the distances and one page, as an earlier part of the session would have left them. It lets a
 // simulation of a large ring skip that part.
 func (r *Router) RestoreDirectory(distances directory.Distances, restored directory.Page) {
-	r.ranker.Distances = distances
+	r.ranker.Distances, r.location = distances, distances.FindLocation()
 	r.pages.pages = slices.DeleteFunc(r.pages.pages, func(p *page) bool { return p.Prefix == restored.Prefix })
 	r.pages.pages = append(r.pages.pages, &page{Page: restored, repliedAt: r.env.Now()})
 }

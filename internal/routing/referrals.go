@@ -260,9 +260,9 @@ func (s *referralQueue) requestRows(b *referralBatch, to ring.Contact) {
 	if index := slices.IndexFunc(r.bootstrap, func(peer bootstrapPeer) bool { return peer.ID == to.ID }); index >= 0 {
 		rtt = cmp.Or(r.bootstrap[index].rtt, rtt)
 	}
-	if len(m.Distances) == 0 && rtt > directory.DistanceStep {
-		// The distances of a far referrer are useless. The nearest landmarks answer first, so an incomplete list is not.
-		m.Distances = r.listDistances(r.landmarks)
+	if r.location == 0 && rtt <= directory.DistanceStep {
+		// The distances of a near referrer are better than incomplete ones.
+		m.Distances = nil
 	}
 	if backlog := len(s.pending[to.ID]); backlog > 0 {
 		// The reply waits for a challenge, and for the earlier ones.

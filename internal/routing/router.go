@@ -15,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/directory"
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/fanout"
 	"pollen.example/pollen/internal/keyspace"
@@ -72,7 +71,7 @@ type Router struct {
 	bootstrap []bootstrapPeer
 	// isMeasuring is set once the measurement of ranker.Distances has begun.
 	isMeasuring bool
-	landmarks   []directory.Landmark
+	location    uint8
 	pages       pageSet
 	referrals   referralQueue
 	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
