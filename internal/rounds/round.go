@@ -29,7 +29,10 @@ type round struct {
 	reads  []*servedRead
 	// results holds the votes so far on each read, without a proof.
 	results []message.ReadResult
-	proofs  *voteauth.Round
+	// usefulByRead holds the voters that each read can count, and open the indexes of the reads that have too few.
+	usefulByRead []ring.Slots
+	open         []int
+	proofs       *voteauth.Round
 	// items are those of a member that agrees with the leader.
 	items []voteauth.Item
 	// request has abbreviated keys, and wholeRequest has none.
@@ -45,12 +48,12 @@ type round struct {
 	candidates []int
 	// waits holds the latest wait for each member.
 	waits [ring.MaxGroupSize]*fanout.Request
-	// counted holds the asked members on whose votes the round counts, and useful the voters that all reads can count.
+	// counted holds the asked members on whose votes the round counts, and useful the voters of the open read that has the fewest.
 	asked, counted, repeated, answered, useful ring.Slots
 	reports                                    []uint8
 	lateCount, openCallCount                   int
 	// hasReported is set once the reads have got a result without a quorum.
-	hasReported, isDone bool
+	hasReported bool
 }
 
 func (s *Server) startRound(reads []*servedRead) {
@@ -77,9 +80,8 @@ func (s *Server) startRound(reads []*servedRead) {
 	}
 	slices.SortStableFunc(r.candidates, func(a, b int) int { return cmp.Compare(r.voters[a].computeCost(), r.voters[b].computeCost()) })
 	r.askFirstMembers()
-	if config.Size()-len(excluded) < config.Quorum() {
-		r.candidates = append(r.candidates, excluded...)
-	}
+	// A collision of checksums can make an honest tag invalid, so the excluded members remain the last resort.
+	r.candidates = append(r.candidates, excluded...)
 	r.advance()
 }
 
@@ -90,7 +92,9 @@ func (r *round) buildRequests() {
 	binary.LittleEndian.PutUint16(r.wholeRequest.Salt[:], uint16(s.env.Random().Uint32()))
 	var abbreviated []message.RoundRead
 	var subjects []message.ReadSubject
-	for _, read := range r.reads {
+	r.usefulByRead = make([]ring.Slots, len(r.reads))
+	for readIndex, read := range r.reads {
+		r.open = append(r.open, readIndex)
 		votes := s.castVotes(&read.ReadSubject, r.config.Ref)
 		r.results, r.items = append(r.results, message.ReadResult{Ref: r.config.Ref, Base: votes}), append(r.items, read.BuildItem(votes))
 		subjects = append(subjects, read.ReadSubject)
@@ -159,7 +163,7 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 		case !reply.NeedsKeys && (len(reply.Deltas) == 0 || reply.KeyHash == r.keyHash):
 			voter.addReplyTime(s.env.Now() - sentAt)
 			r.addVotes(slot, reply)
-		case request == r.request && !r.isDone:
+		case request == r.request && len(r.open) > 0:
 			r.askMember(slot, r.wholeRequest, isCounted)
 		case request == r.request:
 			// The member lacks a record, which is no failure.
@@ -195,16 +199,20 @@ func (r *round) addVotes(slot int, reply *message.RoundReply) {
 	r.updateUseful()
 }
 
-// updateUseful sets useful to the voters of the read that has the fewest.
 func (r *round) updateUseful() {
-	r.useful = r.answered
 	for index, read := range r.reads {
 		result := &r.results[index]
-		if len(result.Sets) == 1 && result.Sets[0].Differing == 0 && result.Sets[0].Voters == r.answered && !result.Base[0].IsPartial {
-			continue
+		isUnanimous := len(result.Sets) == 1 && result.Sets[0].Differing == 0 && len(result.Base) == 1
+		if isUnanimous && result.Base[0].Status == message.VoteVersion && !result.Base[0].IsPartial {
+			r.usefulByRead[index] = result.Sets[0].Voters
+		} else {
+			r.usefulByRead[index] = listUseful(read, result, result.Base)
 		}
-		if useful := listUseful(read, result, result.Base); useful.Count() < r.useful.Count() {
-			r.useful = useful
+	}
+	r.useful = r.answered
+	for _, index := range r.open {
+		if r.usefulByRead[index].Count() < r.useful.Count() {
+			r.useful = r.usefulByRead[index]
 		}
 	}
 }
@@ -223,23 +231,20 @@ func (r *round) discardInvalid() {
 	r.updateUseful()
 }
 
-// advance publishes the results once they have enough votes, and else asks further members if too few replies are pending.
+// advance publishes each result that has enough votes, and asks further members if too few replies are pending for the others.
 func (r *round) advance() {
-	if !r.isDone && r.useful.Count() >= r.voteCount {
+	isComplete := func(index int) bool { return r.usefulByRead[index].Count() >= r.voteCount }
+	if slices.ContainsFunc(r.open, isComplete) {
 		r.discardInvalid()
+		r.finishReads(slices.DeleteFunc(slices.Clone(r.open), func(index int) bool { return !isComplete(index) }), true)
 	}
-	switch {
-	case r.isDone:
-	case r.useful.Count() >= r.voteCount:
-		r.finish(true)
-	default:
+	if len(r.open) > 0 {
 		r.askFurtherMembers()
 		if r.openCallCount == 0 {
-			r.finish(false)
+			r.finishReads(slices.Clone(r.open), false)
 		} else if !r.hasReported && r.hedger.CountPending() == 0 && !r.isQueueing() {
 			// The client can combine these votes with those of another leader.
-			r.hasReported = true
-			r.publishResults(false)
+			r.publishResults(r.open, false)
 		}
 	}
 	if r.openCallCount == 0 {
@@ -303,49 +308,61 @@ func (r *round) findOverdue() int {
 	return fastest
 }
 
-func (r *round) finish(isComplete bool) {
-	s, duration := r.server, r.server.env.Now()-r.startedAt
-	r.isDone = true
-	r.hedger.Stop()
-	if isComplete || !r.hasReported {
-		r.publishResults(true)
+// finishReads ends the open reads with indexes.
+func (r *round) finishReads(indexes []int, isComplete bool) {
+	s, duration, isFirst := r.server, r.server.env.Now()-r.startedAt, len(r.open) == len(r.reads)
+	if len(indexes) == 0 {
+		return
 	}
-	if len(r.reports) >= r.config.Majority() {
+	if isComplete || !r.hasReported {
+		r.publishResults(indexes, isComplete)
+	}
+	if r.open = slices.DeleteFunc(r.open, func(index int) bool { return slices.Contains(indexes, index) }); len(r.open) == 0 {
+		r.hedger.Stop()
+	}
+	r.updateUseful()
+	if isFirst && len(r.reports) >= r.config.Majority() {
 		s.addReports(r.reports)
 	}
-	if isComplete && r.reads[0].voteCount == 0 {
+	if isFirst && isComplete && r.reads[0].voteCount == 0 {
 		average := cmp.Or(s.load.roundTime, duration)
 		s.load.roundTime = average + (duration-average)/4
 	}
-	for _, read := range r.reads {
-		if read.relay != nil {
-			s.judgeLeader(read.relay, duration, isComplete)
+	for _, index := range indexes {
+		if relay := r.reads[index].relay; relay != nil {
+			s.judgeLeader(relay, duration, isComplete)
 		}
 	}
 }
 
-// publishResults sends the votes so far.
-func (r *round) publishResults(isFinal bool) {
+// publishResults sends the votes so far on the reads with indexes.
+func (r *round) publishResults(indexes []int, isComplete bool) {
 	r.discardInvalid()
-	if r.useful.Count() < r.voteCount && r.reads[0].voteCount == 0 {
+	if r.hasReported = r.hasReported || !isComplete; !isComplete && len(indexes) == len(r.reads) && r.reads[0].voteCount == 0 {
 		r.server.load.failedAt = r.server.env.Now()
 	}
-	results := make([]*message.ReadResult, len(r.results))
-	for index, result := range r.results {
+	var reads []*servedRead
+	var results []*message.ReadResult
+	for _, index := range indexes {
+		result := r.results[index]
 		result.Sets = slices.DeleteFunc(slices.Clone(result.Sets), func(set message.VoterSet) bool { return set.Voters == 0 })
 		result.Proof = r.proofs.Prove(index, r.answered)
-		results[index] = &result
+		reads, results = append(reads, r.reads[index]), append(results, &result)
 	}
-	r.server.publishResults(r.reads, results, isFinal)
+	r.server.publishResults(reads, results, isComplete || r.openCallCount == 0)
 }
 
-// rateMembers counts silence and useless votes as failures, unless so many members have failed that the leader is the likely cause.
+// rateMembers counts silence, and votes that no read could use, as failures. If most members have failed, the leader is the likely cause.
 func (r *round) rateMembers() {
 	r.discardInvalid()
-	isLeaderAtFault := (r.counted &^ r.useful).Count() > max(r.config.FaultLimit(), r.useful.Count())
+	var useful ring.Slots
+	for _, voters := range r.usefulByRead {
+		useful |= voters
+	}
+	isLeaderAtFault := (r.counted &^ useful).Count() > max(r.config.FaultLimit(), useful.Count())
 	for slot := range r.asked.All() {
-		if isUseful := r.useful.Has(slot); isUseful || !isLeaderAtFault {
-			r.voters[slot].addOutcome(isUseful, r.startedAt, r.server.env.Now())
+		if useful.Has(slot) || !isLeaderAtFault {
+			r.voters[slot].addOutcome(useful.Has(slot), r.startedAt, r.server.env.Now())
 		}
 	}
 }

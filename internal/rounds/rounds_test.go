@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/rounds"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/slowtest"
@@ -318,4 +319,17 @@ func TestResultOfAFewVotesCannotFrameALeader(t *testing.T) {
 	}
 	require.NotZero(t, static.CountSent(g.members[1:2], "relayed_read"))
 	require.Zero(t, static.CountSent(g.members, "accusation"))
+}
+
+func TestKeyWithoutAQuorumDelaysNoOtherReadOfItsRound(t *testing.T) {
+	g := startGroup(t)
+	setUtilization(g.members, 0.5)
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	// Too few members hold the newer version for it to be credible, and too few of the running ones hold the older.
+	g.StoreRecord(g.SignValue("key63", 2), g.members[20:38])
+	static.KillPeers(g.members[59:])
+	g.runReads(warmUpReadCount, 300*time.Millisecond)
+	g.addReader().Client.Get(g.records[63].Key(), lookup.GetOptions{}, func(lookup.GetResult) {})
+	latencies, _ := g.runReads(1, 0)
+	require.Less(t, latencies[0], maxIdleLatency+rounds.BusyHold)
 }
