@@ -288,7 +288,7 @@ func runWithColluders(t *testing.T, rotationCount int, chooseRecords func(f *fix
 	early := f.readRecords(honest[0])
 	f.acknowledge(ids[0])
 	f.rotate(rotationCount)
-	expected = append(ids[1:], f.appendEntries(sender, 2)...)
+	expected = slices.Concat(ids[1:], f.appendEntries(sender, 2))
 	f.RunFor(time.Second)
 	f.replaceRecords(honest[:21], early)
 	f.replaceRecords(colluders, chooseRecords(f, colluders, early))

@@ -72,7 +72,12 @@ func (v *Replica) listItems(controlKey keyspace.Key) (items []record.Item) {
 }
 
 func (v *Replica) handleListingRequest(request *rpc.Request, m *message.ListingRequest) {
-	items, _ := v.listings.items.Get(record.Item{Key: m.Key, Version: m.Version})
+	listing := record.Item{Key: m.Key, Version: m.Version}
+	items, isRemembered := v.listings.items.Get(listing)
+	if !isRemembered && record.IsListingKey(m.Key) && v.computeListingVersion(m.Key) == m.Version {
+		// Reads of other collections have displaced it.
+		items, _ = v.listings.items.Get(listing)
+	}
 	items = items[min(uint64(m.Offset), uint64(len(items))):]
 	items = items[:min(len(items), message.MaxPageItems)]
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize + len(items)*listedItemSize}) {

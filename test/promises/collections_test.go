@@ -194,7 +194,9 @@ func (c *collections) getName() bool {
 
 // audit requires that both collections work after the last fault.
 func (c *collections) audit() {
-	assert.True(c.t, c.drainInbox() && c.drainInbox(), "the inbox is unavailable")
+	for range 2 {
+		assert.True(c.t, c.drainInbox(), "the inbox is unavailable")
+	}
 	assert.True(c.t, c.putAsOwner() && c.getName(), "the account is unavailable")
 }
 
