@@ -18,8 +18,9 @@ const (
 	MaxLandmarks = 16
 	// MaxPageRows limits the groups of one directory page. A page usually has 64, and twice as many while all split.
 	MaxPageRows = 256
-	// MaxRowEntries limits the entry points that one reply names for a group, and MaxHeldEntries those that a requester holds.
-	MaxRowEntries  = 6
+	// MaxRowEntries limits the entry points that one reply names for a group.
+	MaxRowEntries = 6
+	// MaxHeldEntries limits those that a requester holds.
 	MaxHeldEntries = 2 * MaxRowEntries
 	// MaxReferralTargets rows of four entries fit one datagram.
 	MaxReferralTargets = 7

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// RouteRefreshInterval applies to the routes of a ring with one page, and NeighbourRefreshInterval to those from
-	// which other peers fill their directories.
-	RouteRefreshInterval     = 30 * time.Minute
+	// RouteRefreshInterval applies to the routes of a ring with one page.
+	RouteRefreshInterval = 30 * time.Minute
+	// NeighbourRefreshInterval applies to the routes from which other peers fill their directories.
 	NeighbourRefreshInterval = 10 * time.Minute
 	// passInterval separates two passes over the routes. A pass sends nothing for those that lookups have confirmed recently.
 	passInterval = time.Minute
