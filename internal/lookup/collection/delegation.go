@@ -74,13 +74,14 @@ type entryExchange struct {
 	unverified                         *message.ReadResult
 	ackCount, resultCount, supplyCount int
 	// hold and hasNewer are as in message.ReadAck.
-	hold                          time.Duration
-	isMember, hasNewer            bool
-	hasDelivered, hasInvalidVotes bool
+	hold               time.Duration
+	isMember, hasNewer bool
+	// isForged says that a result had more invalid votes than faulty members can cause.
+	hasDelivered, hasInvalidVotes, isForged bool
 	// hasWithheld says that the entry has not supplied the route in time.
 	hasWithheld bool
 	// isClosed says that the entry will send no further result, and isRefused that overload is the reason.
-	isClosed, isRefused bool
+	isClosed, isRefused, isDisclosed bool
 }
 
 // isWorking reports whether e has accepted the read, or may still do so in time.
@@ -95,7 +96,8 @@ func (c *Collector) startDelegation(calls []*Call, isBusy bool, onEnded func()) 
 	d.buildRequest()
 	// An entry that has answered, but not delivered, may have chosen a faulty leader. A busy group cannot afford further rounds.
 	first, previous := calls[0], calls[0].delegate.latest
-	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.isAnswered() && previous.countRefusals() == 0 && previous.estimateHold() == 0
+	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.isAnswered() && previous.countRefusals() == 0 &&
+		(previous.estimateHold() == 0 || previous.hasForgedLeader())
 	d.width = first.countEntries(isBusy, d.leadsItself)
 	if d.request.VoteCount > maxLostVotes {
 		// So many votes are missing that the members are the likely cause.
@@ -332,11 +334,15 @@ func (d *delegation) advance() {
 	for _, call := range d.listOpenCalls() {
 		call.adoptFirstRoute()
 	}
-	if !d.hasEnded && !d.hasRoundEnded() {
+	if !d.hasEnded && !d.hasRoundEnded() && !d.hasForgedLeader() {
 		d.replaceEntries()
 	}
 	if !d.hasEnded && d.isOver() {
 		d.end()
+	}
+	if d.hasEnded && !slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return !e.isClosed && e.isWorking() }) {
+		// The entries should learn of a forger before the retry reaches them.
+		d.disclose()
 	}
 	for _, call := range d.listOpenCalls() {
 		call.Advance()
@@ -351,7 +357,7 @@ func (d *delegation) replaceEntries() {
 	}
 	for _, e := range d.entries {
 		switch {
-		case e.hasWithheld && d.findLowestHold() == 0 || e.hasInvalidVotes:
+		case e.hasWithheld && d.findLowestHold() == 0:
 		case e.isWorking() || e.isRefused:
 			missingCount--
 		case mayBeDistant && e.answeredAt == 0 && !d.isKnownStranger(e):
@@ -385,7 +391,7 @@ func (d *delegation) isKnownStranger(e *entryExchange) bool {
 
 // isOver reports whether to expect no further result.
 func (d *delegation) isOver() bool {
-	if d.hasRoundEnded() || !d.resultWait.IsPending() && !d.supplyWait.IsPending() {
+	if d.hasRoundEnded() || d.hasForgedLeader() || !d.resultWait.IsPending() && !d.supplyWait.IsPending() {
 		return true
 	}
 	isSlowNetworkPossible := d.findFastestReply() == 0 && d.width > 1 && !d.hasNewRoute()
@@ -446,9 +452,5 @@ func (d *delegation) releaseCall() {
 	for _, cancel := range d.cancels {
 		cancel()
 	}
-	for _, e := range d.entries {
-		if e.hasInvalidVotes {
-			d.collector.transport.Send(e.Contact, &message.Disclosure{ID: d.request.ComputeID(), Secret: d.reader.Disclose()})
-		}
-	}
+	d.disclose()
 }

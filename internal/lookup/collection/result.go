@@ -1,6 +1,8 @@
 package collection
 
 import (
+	"slices"
+
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ring"
@@ -18,10 +20,15 @@ func (d *delegation) verifyResult(e *entryExchange) {
 	if route == nil {
 		return
 	}
+	if d.isDisclosed() {
+		e.unverified = nil
+		return
+	}
 	e.unverified, e.isClosed = nil, result.Proof.Voters.Count() >= d.countNeededVotes(route.Config)
 	valid := result.Verify(d.reader, &d.request.ReadSubject, route.Config)
 	invalid := result.Proof.Voters &^ valid
 	e.hasInvalidVotes, e.hasDelivered = e.hasInvalidVotes || invalid != 0, e.hasDelivered || valid.Count() >= route.Config.Majority()
+	e.isForged = e.isForged || invalid.Count() > route.Config.FaultLimit()
 	if valid.Count() > d.verified.Count() {
 		d.verified, d.verifiedRef = valid, result.Ref
 	}
@@ -89,4 +96,33 @@ func (d *delegation) countNeededVotes(config *ring.Config) int {
 func (d *delegation) hasRoundEnded() bool {
 	route := d.collector.router.FindRef(d.verifiedRef)
 	return d.verified != 0 && route != nil && d.verified.Count() >= min(route.Config.FaultLimit()+1, d.countNeededVotes(route.Config))
+}
+
+// hasForgedLeader reports whether so many entries have delivered forged results that their common leader is the likely source.
+func (d *delegation) hasForgedLeader() bool {
+	forgedCount, memberCount := 0, 0
+	for _, e := range d.entries {
+		if e.isForged {
+			forgedCount++
+		}
+		if e.isMember {
+			memberCount++
+		}
+	}
+	// A needless round costs a busy group more.
+	return forgedCount > 0 && (forgedCount == memberCount || forgedCount >= 2 && d.findLowestHold() == 0)
+}
+
+func (d *delegation) isDisclosed() bool {
+	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.isDisclosed })
+}
+
+// disclose gives the secret of the challenge to the entries that have delivered invalid votes. The reader then accepts no further vote.
+func (d *delegation) disclose() {
+	for _, e := range d.entries {
+		if e.hasInvalidVotes && !e.isDisclosed {
+			e.isDisclosed = true
+			d.collector.transport.Send(e.Contact, &message.Disclosure{ID: d.request.ComputeID(), Secret: d.reader.Disclose()})
+		}
+	}
 }
