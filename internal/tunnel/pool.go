@@ -75,10 +75,15 @@ func (p *pool) findGateway(destination netip.AddrPort) {
 	p.findIPv6Gateway(destination)
 }
 
-// countStreams returns the streams in the family of address.
+func (p *pool) isShared(address netip.AddrPort) bool {
+	return p.options.Network.IsBootstrapAddress(address) || p.isSupervisor(address)
+}
+
+// countStreams returns the streams in the family of address. Shared ones count only against each other, or else the
+// bootstrap peers would fill the pool, and be the gateways of every blocked process.
 func (p *pool) countStreams(address netip.AddrPort) (count int) {
 	for _, s := range p.streams {
-		if isIPv4(s.remote) == isIPv4(address) {
+		if isIPv4(s.remote) == isIPv4(address) && (!s.isShared || p.isShared(address)) {
 			count++
 		}
 	}
@@ -96,7 +101,7 @@ func (p *pool) dialIfUseful(remote netip.AddrPort) {
 	if !p.isSupervisor(remote) && !p.dials.Take(p.Now(), dialRate) {
 		return
 	}
-	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: p.options.Network.IsBootstrapAddress(remote) || p.isSupervisor(remote)}
+	s := &outgoingStream{pool: p, remote: remote, dialledAt: p.Now(), isShared: p.isShared(remote)}
 	s.stream, s.cancelTimeout = p.options.Streams.Dial(remote, s), p.After(dialTimeout, s.HandleClose)
 	p.streams = append(p.streams, s)
 }

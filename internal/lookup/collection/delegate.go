@@ -96,8 +96,8 @@ func (c *Call) startDelegated() {
 	}
 	d.cancelReferrals = collector.router.AwaitEntries(c.Key, c.Trace, func(entries []routing.Entry) {
 		d.referred = append(d.referred, entries...)
-		if latest := d.latest; latest != nil && !latest.hasEnded && !latest.isAnswered() && latest.width > 1 {
-			// The first referral may be false.
+		if latest := d.latest; latest != nil && !latest.hasEnded && (c.target == nil || !latest.isAnswered()) && latest.width > 1 {
+			// The first referral may be false, and its entries may answer.
 			latest.addEntries(entries[:min(len(entries), 2)])
 		}
 		c.Advance()
