@@ -108,11 +108,6 @@ func (c *Collector) startDelegation(calls []*Call, isBusy bool, onEnded func()) 
 		call.noteAttempt(d)
 	}
 	d.addEntries(entries)
-	if len(entries) == 1 && c.router.FindRoute(first.Key) == nil {
-		e := d.entries[0]
-		e.supplyCount, d.supplyWait = 1, d.hedger.Add(2*d.estimateReplyTime(e))
-		d.requestRoute(e, nil)
-	}
 }
 
 func (d *delegation) buildRequest() {
@@ -155,9 +150,10 @@ func (d *delegation) buildRequest() {
 // addEntries sends the read to further entries. They relay it to the same leader as the others, so they cause no further round.
 func (d *delegation) addEntries(entries []routing.Entry) {
 	c, isAnswered, firstIndex := d.collector, d.isAnswered(), len(d.entries)
+	queueDelay := c.transport.GetQueueDelay()
 	for _, entry := range entries {
 		if !slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.ID == entry.ID }) {
-			d.entries = append(d.entries, &entryExchange{Entry: entry, sentAt: c.env.Now()})
+			d.entries = append(d.entries, &entryExchange{Entry: entry, sentAt: c.env.Now() + queueDelay})
 		}
 	}
 	if len(d.entries) == firstIndex && firstIndex > 0 {
@@ -166,7 +162,7 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 	d.request.Entries = nil
 	for index, e := range d.entries {
 		// A silent entry may only be far away, and be leading already.
-		isCandidate := index >= firstIndex || e.isWorking() && !e.hasInvalidVotes || e.answeredAt == 0 && d.width > 1
+		isCandidate := index >= firstIndex || e.isWorking() && !e.hasInvalidVotes && !e.hasWithheld || e.answeredAt == 0 && d.width > 1
 		if isCandidate && !d.leadsItself && len(d.request.Entries) < message.MaxReadEntries {
 			d.request.Entries = append(d.request.Entries, message.ShortenID(e.ID))
 		}
@@ -176,16 +172,26 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 			call.delegate.used = append(call.delegate.used, e.ID)
 			call.Trace.Emit(tracing.Query, e.ID, "collect a quorum of votes")
 		}
-		timeout := d.estimateReplyTime(e)
-		if firstIndex > 0 && !isAnswered {
-			timeout *= 2
+		timeout, suppliesRoute := d.estimateReplyTime(e), d.isSingleWithoutRoute()
+		if firstIndex > 0 && !isAnswered || suppliesRoute {
+			// The entry may be far away, and a large first reply waits for a challenge.
+			timeout += timeout - queueDelay
 		}
 		e.ackWait = d.hedger.Add(timeout)
 		c.ranker.AddBacklog(e.ID, ring.MaxGroupSize)
 		d.askEntry(e, d.width == 1 && d.mayRequestRecords())
+		if suppliesRoute {
+			e.supplyCount, d.supplyWait = 1, d.hedger.Add(timeout)
+			d.requestRoute(e, nil)
+		}
 	}
-	d.askedAt = c.env.Now()
+	d.askedAt = c.env.Now() + queueDelay
 	d.restartResultWait()
+}
+
+// isSingleWithoutRoute reports whether d is typical of a login: each entry gets one datagram that asks for everything.
+func (d *delegation) isSingleWithoutRoute() bool {
+	return d.width == 1 && d.collector.router.FindRoute(d.request.Keys[0]) == nil
 }
 
 func (d *delegation) askEntry(e *entryExchange, needsValues bool) {
@@ -205,7 +211,7 @@ func (d *delegation) estimateReplyTime(e *entryExchange) time.Duration {
 		rtt = e.answeredAt - e.sentAt
 		rtt = min(rtt, 2*max(d.findFastestReply(), e.RTT))
 	}
-	return rpc.AddTimeoutMargin(min(rtt, overload.MaxQueueDelay)) + 2*d.collector.transport.GetQueueDelay() + d.slack
+	return rpc.AddTimeoutMargin(min(rtt, overload.MaxQueueDelay)) + d.collector.transport.GetQueueDelay() + d.slack
 }
 
 // findFastestReply returns the shortest time to the first reply of an entry, or zero.
@@ -224,7 +230,7 @@ func (d *delegation) restartResultWait() {
 	if rtt != 0 {
 		timeout = roundTimeout + d.estimateHold()*3/2 + d.slack
 	}
-	timeout = rpc.AddTimeoutMargin(rtt) + max(timeout, 3*rtt) + 2*c.transport.GetQueueDelay() + fanout.ComputeLoadExtension(c.transport)
+	timeout = rpc.AddTimeoutMargin(rtt) + max(timeout, 3*rtt) + fanout.ComputeLoadExtension(c.transport)
 	if d.resultWait != nil {
 		d.resultWait.End()
 	}
@@ -250,6 +256,8 @@ func (d *delegation) handleReply(e *entryExchange, reply message.Message) {
 	isFirst := e.answeredAt == 0 && reply != nil
 	if isFirst {
 		e.answeredAt = d.collector.env.Now()
+		// The time in the upload queue was an estimate.
+		e.sentAt = min(e.sentAt, e.answeredAt-time.Millisecond)
 	}
 	switch reply := reply.(type) {
 	case *message.ReadAck:
@@ -371,13 +379,17 @@ func (d *delegation) replaceEntries() {
 		limit = 0
 	case d.leadsItself || d.calls[0].round > 0:
 		limit = 1
+	case missingCount > 0 && d.isSingleWithoutRoute():
+		// A quarter of the entries fail, so single replacements would decide the p99 of a login.
+		missingCount, limit = 2, maxReplacements
 	}
 	missingCount = min(missingCount, d.width+limit-len(d.entries))
 	calls := d.listOpenCalls()
 	if missingCount <= 0 || len(calls) == 0 || d.countRefusals() > 1 || d.leadsItself && d.isAnswered() {
 		return
 	}
-	if !d.isAnswered() && !slices.ContainsFunc(d.entries, (*entryExchange).isWorking) && d.countRefusals() == 0 {
+	mayBeChance := len(d.entries) == 1 && d.isSingleWithoutRoute()
+	if !mayBeChance && !d.isAnswered() && !slices.ContainsFunc(d.entries, (*entryExchange).isWorking) && d.countRefusals() == 0 {
 		calls[0].suspectRoute()
 	}
 	d.addEntries(calls[0].chooseEntries(missingCount, d.isBusy))
