@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,6 +47,18 @@ type mockGateway struct {
 	takenPort uint16
 	// mappings is keyed by protocol and port.
 	mappings map[string]bool
+	// intercept, if set, sees each datagram, and returns the answers to it, given the regular one.
+	intercept func(request []byte, answer func() []byte) [][]byte
+	// nonces holds the owner of each PCP mapping, and clients that of each UPnP mapping.
+	nonces, clients map[string]string
+	// responseDelay applies to UPnP actions.
+	responseDelay time.Duration
+}
+
+var externalAddress = net.IPv4(192, 0, 2, 1)
+
+func newMockGateway() *mockGateway {
+	return &mockGateway{mappings: map[string]bool{}, nonces: map[string]string{}, clients: map[string]string{}}
 }
 
 func (g *mockGateway) FindGateway() (net.IP, error) {
@@ -90,9 +103,12 @@ func (g *mockGateway) choosePort(requested uint16) uint16 {
 
 func (g *mockGateway) servePMP(t *testing.T) {
 	g.serveDatagrams(t, func(request []byte) []byte {
+		if request[0] != 0 {
+			return []byte{0, request[1] | 0x80, 0, 1, 0, 0, 0, 1}
+		}
 		port := g.choosePort(binary.BigEndian.Uint16(request[6:]))
 		response := binary.BigEndian.AppendUint16([]byte{0, request[1] | 0x80, 0, 0, 0, 0, 0, 1, request[4], request[5]}, port)
-		if request[0] != 0 || !g.setMapping(map[byte]string{1: "udp", 2: "tcp"}[request[1]], port, binary.BigEndian.Uint32(request[8:]) > 0) {
+		if !g.setMapping(map[byte]string{1: "udp", 2: "tcp"}[request[1]], port, binary.BigEndian.Uint32(request[8:]) > 0) {
 			response[3] = 2
 		}
 		return binary.BigEndian.AppendUint32(response, uint32(pmpLifetime/time.Second))
@@ -106,9 +122,17 @@ func (g *mockGateway) servePCP(t *testing.T) {
 			return append([]byte{2, request[1] | 0x80, 0, 1}, make([]byte, 20)...)
 		}
 		port := g.choosePort(binary.BigEndian.Uint16(request[42:]))
+		copy(request[44:], externalAddress)
+		name, nonce := string(request[36:42]), string(request[24:36])
+		g.nonces[name] = cmp.Or(g.nonces[name], nonce)
+		if g.nonces[name] != nonce {
+			request[1], request[3] = request[1]|0x80, 2
+			return request
+		}
 		binary.BigEndian.PutUint16(request[42:], port)
 		if request[1] |= 0x80; !g.setMapping(map[byte]string{17: "udp", 6: "tcp"}[request[36]], port, binary.BigEndian.Uint32(request[4:]) > 0) {
 			request[3] = 2
+			binary.BigEndian.PutUint32(request[4:], 0)
 		}
 		return request
 	})
@@ -128,9 +152,39 @@ func (g *mockGateway) serveDatagrams(t *testing.T, answerRequest func([]byte) []
 	go func() {
 		request := make([]byte, 100)
 		for size, from, err := socket.ReadFromUDP(request); err == nil; size, from, err = socket.ReadFromUDP(request) {
-			_, _ = socket.WriteToUDP(answerRequest(request[:size]), from)
+			for _, answer := range g.interceptRequest(request[:size], answerRequest) {
+				_, _ = socket.WriteToUDP(answer, from)
+			}
 		}
 	}()
+}
+
+func (g *mockGateway) interceptRequest(request []byte, answerRequest func([]byte) []byte) [][]byte {
+	g.mutex.Lock()
+	intercept := g.intercept
+	g.mutex.Unlock()
+	answer := func() []byte { return answerRequest(slices.Clone(request)) }
+	if intercept == nil {
+		return [][]byte{answer()}
+	}
+	return intercept(slices.Clone(request), answer)
+}
+
+func (g *mockGateway) setIntercept(intercept func(request []byte, answer func() []byte) [][]byte) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.intercept = intercept
+}
+
+// setClient reports whether the UPnP mapping name is free for client, which is empty for a deletion.
+func (g *mockGateway) setClient(name, client string) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if client != "" && cmp.Or(g.clients[name], client) != client {
+		return false
+	}
+	g.clients[name] = client
+	return true
 }
 
 func (g *mockGateway) serveUPnP(t *testing.T) {
@@ -152,6 +206,12 @@ func (g *mockGateway) serveUPnP(t *testing.T) {
 		assert.NoError(t, xml.NewDecoder(r.Body).Decode(&envelope))
 		action := envelope.Body.Action
 		isMapped := action.XMLName.Local == "AddPortMapping" && action.NewInternalClient == "127.0.0.1"
+		time.Sleep(g.responseDelay)
+		if !g.setClient(fmt.Sprint(action.NewProtocol, action.NewExternalPort), action.NewInternalClient) {
+			w.WriteHeader(http.StatusInternalServerError)
+			_, _ = fmt.Fprintf(w, faultResponse, errorPortConflict)
+			return
+		}
 		if g.takenPort != 0 && (action.NewExternalPort == g.takenPort || action.NewLeaseDuration != 0) {
 			w.WriteHeader(http.StatusInternalServerError)
 			_, _ = fmt.Fprintf(w, faultResponse, map[bool]int{true: 718, false: 725}[action.NewExternalPort == g.takenPort])
@@ -175,7 +235,8 @@ func runWithEachProtocol(t *testing.T, takenPort uint16, test func(*testing.T, *
 		"NAT-PMP": (*mockGateway).servePMP, "PCP": (*mockGateway).servePCP, "UPnP": (*mockGateway).serveUPnP,
 	} {
 		t.Run(name, func(t *testing.T) {
-			gateway := &mockGateway{mappings: map[string]bool{}, takenPort: takenPort}
+			gateway := newMockGateway()
+			gateway.takenPort = takenPort
 			serve(gateway, t)
 			test(t, gateway)
 		})
@@ -183,7 +244,7 @@ func runWithEachProtocol(t *testing.T, takenPort uint16, test func(*testing.T, *
 }
 
 func makeOptions(discovery Discovery, onMapped func(uint16)) Options {
-	return Options{Discovery: discovery, Port: testPort, Logger: slog.New(slog.DiscardHandler), OnMapped: onMapped}
+	return Options{Discovery: discovery, Port: testPort, Secret: []byte{1}, Logger: slog.New(slog.DiscardHandler), OnMapped: onMapped}
 }
 
 func TestMaintainMapsBothProtocolsAndDeletesThem(t *testing.T) {
