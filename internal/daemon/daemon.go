@@ -43,11 +43,11 @@ type Options struct {
 	Socket eventloop.Socket
 	// Streams replace TCP for a daemon with a Socket, and are closed with it. They may be zero.
 	Streams StreamOptions
-	// ListenAddress defaults to a free port: on loopback if the supervisor is there, and else on
+	// ListenAddress defaults to a free port: on loopback if the network file puts the supervisor there, and else on
 	// all interfaces. A peer keeps that port across restarts.
 	ListenAddress string
 	Clock         eventloop.Clock
-	// PublicAddress, if set, declares the peer reachable there and disables NAT detection.
+	// PublicAddress, if set, declares the peer reachable there.
 	PublicAddress netip.AddrPort
 	// IsLocalAddress and NeedsMapping replace the list of interfaces for a daemon with a Socket. They may be nil.
 	IsLocalAddress, NeedsMapping func(address netip.Addr) bool
@@ -107,6 +107,7 @@ func (d *Daemon) start(options Options) (err error) {
 	if options.Socket == nil {
 		interfaces := &interfaceList{env: d.loop}
 		nodeOptions.IsLocalAddress, nodeOptions.NeedsMapping = interfaces.hasAddress, interfaces.needsMapping
+		nodeOptions.DeclaresLoopback = true
 		nodeOptions.GetIPv6Address = func() netip.AddrPort { return interfaces.getIPv6Address(d.address) }
 	}
 	if options.DisableNATLimit {
@@ -130,7 +131,10 @@ func (d *Daemon) start(options Options) (err error) {
 	if savedRevision > options.Network.Revision {
 		d.addShippedHosts(options.Resolver, options.Network, savedSupervisor)
 	}
-	addresses := &addressBook{host: d.host, network: d.network, transport: d.node.Transport, addBootstrapPeers: d.node.Router.AddBootstrapPeers}
+	addresses := &addressBook{
+		host: d.host, network: d.network, transport: d.node.Transport, addBootstrapPeers: d.node.Router.AddBootstrapPeers,
+		onSupervisorMoved: d.node.RetryRegistration,
+	}
 	addresses.followHostNames(options.Resolver, hostsChanged)
 	if options.DataDirectory != "" {
 		updates.maintain(d.host, d.network)
@@ -138,7 +142,7 @@ func (d *Daemon) start(options Options) (err error) {
 	}
 	if !options.ClientOnly {
 		if options.MapPort {
-			d.runInBackground(d.maintainPortMapping)
+			d.runInBackground(func(ctx context.Context) { d.maintainPortMapping(ctx, key) })
 		}
 		d.addRelease(d.leave)
 	}
@@ -147,7 +151,10 @@ func (d *Daemon) start(options Options) (err error) {
 
 // openResources opens the socket and the store, and returns the key of the node.
 func (d *Daemon) openResources(options Options) (*identity.Key, error) {
-	address := cmp.Or(options.ListenAddress, selectBindAddress(netip.AddrPortFrom(d.network.Supervisor.Address.Addr(), 0)))
+	address := cmp.Or(options.ListenAddress, ":0")
+	if options.ListenAddress == "" && isLoopbackNetwork(options.Network, d.network, options.Resolver) {
+		address = netip.AddrPortFrom(d.network.Supervisor.Address.Addr(), 0).String()
+	}
 	if options.ClientOnly {
 		return cmp.Or(options.ClientKey, keyfile.Generate()), d.openLoop(options.Socket, address, "", options.Clock)
 	}

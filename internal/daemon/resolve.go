@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/netfile"
 	"pollen.example/pollen/internal/node"
 	"pollen.example/pollen/internal/ratelimit"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	// Names are resolved again as often as a peer renews its lease, and after a failure with a backoff.
+	// Names are resolved again as often as a peer renews its lease, and with a backoff after a failure, or while a
+	// supervisor is silent: the answer may have come from a captive portal.
 	resolutionsPerLease    = 3
 	firstResolveRetryDelay = time.Second
 	maxResolveRetryDelay   = 15 * time.Second
@@ -28,6 +30,14 @@ const (
 // Resolver resolves the host names of a network file. *netfile.Resolved implements it.
 type Resolver interface {
 	ResolveHosts(ctx context.Context) (netfile.Hosts, error)
+	FindNamedPort(key identity.ID) uint16
+}
+
+// isLoopbackNetwork reports whether the network file itself puts the supervisor on loopback. A name that
+// resolves to loopback may be the answer of a DNS filter, and a socket there could never reach the real host.
+func isLoopbackNetwork(shipped, current *ring.Network, file Resolver) bool {
+	isNamed := file != nil && file.FindNamedPort(shipped.Supervisor.ID) != 0
+	return !isNamed && shipped.Supervisor.Address.Addr().IsLoopback() && current.Supervisor.Address.Addr().IsLoopback()
 }
 
 // resolveHosts returns the addresses in update, or those of the network file if update is nil.
@@ -63,6 +73,8 @@ type addressBook struct {
 	transport *transport.Endpoint
 	// addBootstrapPeers receives the resolved bootstrap peers.
 	addBootstrapPeers func([]ring.Contact)
+	// onSupervisorMoved, if set, runs when the name of a supervisor has a new address.
+	onSupervisorMoved func()
 	// supervisorAddresses are those of the host name of each supervisor. rotatedAt is when the current one was selected.
 	supervisorAddresses [ring.MaxSupervisors][]netip.AddrPort
 	rotatedAt           [ring.MaxSupervisors]time.Duration
@@ -73,7 +85,7 @@ type addressBook struct {
 func (d *addressBook) followHostNames(resolver Resolver, updated signal) {
 	resolveInterval := max(firstResolveRetryDelay, d.network.Timing.Lease/resolutionsPerLease)
 	d.runInBackground(func(ctx context.Context) {
-		for failureCount := 0; ; failureCount++ {
+		for failureCount, silenceCount := 0, 0; ; failureCount++ {
 			var update *ring.NetworkUpdate
 			_ = d.loop.Do(func() { update = d.network.Update })
 			hosts, err := resolveHosts(ctx, resolver, update)
@@ -90,11 +102,39 @@ func (d *addressBook) followHostNames(resolver Resolver, updated signal) {
 				// One name may be gone for good.
 				delay = ratelimit.ComputeBackoff(firstResolveRetryDelay, resolveInterval, failureCount)
 			}
-			if !updated.wait(ctx, delay) {
+			if !d.waitForResolution(ctx, updated, delay, &silenceCount) {
 				return
 			}
 		}
 	})
+}
+
+// waitForResolution waits for delay, a network update or a silent supervisor, and reports whether ctx goes on.
+// silenceCount is the backoff of the checks for the latter.
+func (d *addressBook) waitForResolution(ctx context.Context, updated signal, delay time.Duration, silenceCount *int) bool {
+	for dueAt := time.Now().Add(delay); time.Now().Before(dueAt); {
+		checkDelay := ratelimit.ComputeBackoff(firstResolveRetryDelay, maxResolveRetryDelay, *silenceCount)
+		*silenceCount++
+		select {
+		case <-ctx.Done():
+			return false
+		case <-updated:
+			return true
+		case <-time.After(min(checkDelay, time.Until(dueAt))):
+		}
+		isSilent := false
+		_ = d.loop.Do(func() { isSilent = slices.ContainsFunc(d.network.ListSupervisors(), d.isSilent) })
+		if isSilent {
+			break
+		}
+	}
+	return true
+}
+
+// isSilent reports whether supervisor was tried and has not answered.
+func (d *addressBook) isSilent(supervisor ring.Contact) bool {
+	link := d.transport.GetLink(supervisor.ID)
+	return link.LastSent > link.LastReceived && (link.LastReceived == 0 || link.FailureCount > 0)
 }
 
 // addShippedHosts lets searches also start at the hosts of the network file. Those of a saved update may be gone,
@@ -125,6 +165,9 @@ func (d *addressBook) applyHosts(hosts netfile.Hosts) {
 		addresses := hosts.ListSupervisorAddresses(d.network, index)
 		if len(addresses) > 0 && !slices.Contains(addresses, supervisor.Address) {
 			d.network.SetSupervisorAddress(index, addresses[0])
+			if d.onSupervisorMoved != nil {
+				d.onSupervisorMoved()
+			}
 		}
 		if len(addresses) > 0 || !slices.Contains(d.supervisorAddresses[index], supervisor.Address) {
 			d.supervisorAddresses[index] = addresses
@@ -144,20 +187,10 @@ func (d *addressBook) rotateSupervisorAddresses() {
 	for index, supervisor := range d.network.ListSupervisors() {
 		addresses, link := d.supervisorAddresses[index], d.transport.GetLink(supervisor.ID)
 		current := slices.Index(addresses, supervisor.Address)
-		hasFailed := link.LastSent > max(link.LastReceived, d.rotatedAt[index]) && (link.LastReceived == 0 || link.FailureCount > 0)
+		hasFailed := link.LastSent > d.rotatedAt[index] && d.isSilent(supervisor)
 		if current >= 0 && hasFailed {
 			d.network.SetSupervisorAddress(index, addresses[(current+1)%len(addresses)])
 			d.rotatedAt[index] = d.loop.Now()
-		}
-	}
-}
-
-// waitForSupervisorAddress returns the zero address if ctx ends before the supervisor's name resolves.
-func (d *Daemon) waitForSupervisorAddress(ctx context.Context) (address netip.AddrPort) {
-	for {
-		d.Do(func(*node.Node) { address = d.network.Supervisor.Address })
-		if address.IsValid() || !waitFor(ctx, firstResolveRetryDelay) {
-			return address
 		}
 	}
 }

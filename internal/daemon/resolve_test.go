@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/netfile"
@@ -32,6 +34,47 @@ func (r *lateResolver) ResolveHosts(context.Context) (netfile.Hosts, error) {
 		return netfile.Hosts{}, errors.New("network is down")
 	}
 	return r.hosts, nil
+}
+
+func (r *lateResolver) FindNamedPort(identity.ID) uint16 { return 1 }
+
+// changingResolver answers with the supervisor's address in current.
+type changingResolver struct {
+	current atomic.Pointer[netip.AddrPort]
+}
+
+func (r *changingResolver) ResolveHosts(context.Context) (netfile.Hosts, error) {
+	return netfile.Hosts{Supervisor: []netip.AddrPort{*r.current.Load()}}, nil
+}
+
+func (r *changingResolver) FindNamedPort(identity.ID) uint16 { return 1 }
+
+// With production timing, the next regular resolution is minutes away.
+func TestPeerRecoversFromAWrongFirstAnswer(t *testing.T) {
+	slowtest.Skip(t)
+	portal, portalAddress, err := listenUDP("127.0.0.1:0")
+	require.NoError(t, err)
+	defer portal.Close()
+	key, directory := keyfile.Generate(), t.TempDir()
+	network := &ring.Network{Supervisor: ring.Contact{ID: key.ID()}, GroupSize: 4, GenesisPeers: 4, Timing: ring.DefaultTiming()}
+	require.NoError(t, InitNetwork(directory, network.ID, key))
+	supervisor, err := StartSupervisor(SupervisorOptions{Network: network, DataDirectory: directory, ListenAddress: "127.0.0.1:0"})
+	require.NoError(t, err)
+	defer supervisor.Close()
+
+	resolver, misled := new(changingResolver), *network
+	misled.Supervisor.Address = portalAddress.(*net.UDPAddr).AddrPort()
+	resolver.current.Store(new(misled.Supervisor.Address))
+	peer, err := Start(Options{Network: &misled, Resolver: resolver, DataDirectory: t.TempDir()})
+	require.NoError(t, err)
+	defer peer.Close()
+	require.True(t, peer.address.Addr().IsUnspecified(), "a name that resolves to loopback must not select the socket")
+	time.Sleep(2 * time.Second)
+	resolver.current.Store(&supervisor.address)
+	require.Eventually(t, func() (isWorking bool) {
+		peer.Do(func(n *node.Node) { isWorking = n.Status().Registered && n.Status().Contact.IsReachable() })
+		return isWorking
+	}, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {

@@ -51,7 +51,7 @@ func (m *Monitor) isUnmapped(peer ring.Contact) bool {
 
 // testAddress asks for dial-backs to address, which observers have reported, unless it is declared or recently tested.
 func (c *check) testAddress(address netip.AddrPort, observers []observation) {
-	if c.isBootstrapAddress(address) {
+	if c.isBootstrapAddress(address) || c.options.DeclaresLoopback && address.Addr().IsLoopback() {
 		c.isSettled = true
 		c.acceptAddress(address, true)
 		return

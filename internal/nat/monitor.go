@@ -48,6 +48,8 @@ func (e *Evidence) Code(c *wire.Codec) {
 type Options struct {
 	// PublicAddress, if set, declares the peer reachable there.
 	PublicAddress netip.AddrPort
+	// DeclaresLoopback declares a loopback address, which only peers on the same host observe.
+	DeclaresLoopback bool
 	// ListBootstrapPeers returns the entries of the network file. One that names the peer declares its address. The others
 	// never dial back: a discovery opens a NAT mapping to them, of which neither transport keeps a record.
 	ListBootstrapPeers func() []ring.Contact

@@ -118,7 +118,8 @@ func (e endpoint) resolveAddresses(ctx context.Context) ([]netip.AddrPort, error
 	}
 	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", e.host)
 	families := map[bool][]netip.AddrPort{}
-	for _, ip := range ips {
+	// A DNS filter answers with the unspecified address, which would lead to the local host.
+	for _, ip := range slices.DeleteFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().IsUnspecified() }) {
 		if isIPv4 := ip.Unmap().Is4(); len(families[isIPv4]) < maxFamilyAddresses {
 			families[isIPv4] = append(families[isIPv4], netip.AddrPortFrom(ip.Unmap(), e.port))
 		}

@@ -19,6 +19,7 @@ func (n *Node) buildMonitorOptions(options Options) nat.Options {
 	}
 	return nat.Options{
 		PublicAddress:       options.PublicAddress,
+		DeclaresLoopback:    options.DeclaresLoopback,
 		IsLocalAddress:      options.IsLocalAddress,
 		ListBootstrapPeers:  func() []ring.Contact { return network.Bootstrap },
 		CannotAnswerCallers: func() bool { return n.tunnel.IsActive() || n.tunnel.HasTooManyCallers() },
@@ -31,5 +32,12 @@ func (n *Node) buildMonitorOptions(options Options) nat.Options {
 		Evidence:         evidence,
 		OnEvidence:       func(evidence nat.Evidence) { n.store.SetState(evidenceStateName, wire.Encode(&evidence)) },
 		OnChange:         n.enrollment.Refresh,
+	}
+}
+
+// RetryRegistration ends the backoff of a peer without a lease, because a supervisor has a new address.
+func (n *Node) RetryRegistration() {
+	if n.enrollment != nil && !n.enrollment.IsRegistered() {
+		n.enrollment.Refresh()
 	}
 }
