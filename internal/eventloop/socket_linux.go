@@ -39,13 +39,15 @@ type rawSocket struct {
 	// any other address of a multihomed host.
 	sources     *lru.Cache[netip.AddrPort, sourceEntry]
 	sourceMutex sync.Mutex
+	// rotation is the latest result of isRotatedOut.
+	rotation rotationCheck
 }
 
 // sourceEntry is the local address of one remote peer.
 type sourceEntry struct {
 	address netip.Addr
 	// isDefault, which is valid once isChecked is set, says that the kernel chose address by itself at the first exchange. It
-	// then keeps choosing, so that the source follows a new default route.
+	// then keeps choosing, so that the source follows a new default route, but not a rotation of addresses.
 	isChecked, isDefault bool
 	// usedAt is the Unix time, in seconds, of the latest datagram from the peer, or else of the first to it.
 	usedAt int64
@@ -225,7 +227,7 @@ func (s *rawSocket) findFixedSource(to netip.AddrPort) (source netip.Addr, isFix
 		entry.isChecked, entry.isDefault = true, findDefaultSource(to) == entry.address
 		s.sources.Add(to, entry)
 	}
-	return entry.address, isKnown && !entry.isDefault
+	return entry.address, isKnown && (!entry.isDefault || s.rotation.isRotatedOut(entry.address, to))
 }
 
 // storeSource marks entry as used now. The caller holds sourceMutex.
@@ -237,6 +239,48 @@ func (s *rawSocket) storeSource(remote netip.AddrPort, entry sourceEntry, isKnow
 			return entry.usedAt-oldest.usedAt > int64(maxSourceIdleTime/time.Second)
 		})
 	}
+}
+
+// rotationCheck caches, for a second, whether the kernel prefers another address of the same interface.
+type rotationCheck struct {
+	checkedAt time.Time
+	results   map[netip.Addr]bool
+}
+
+// isRotatedOut reports whether source has only been deprecated (RFC 8981). It still works then, and is the only one that
+// the firewall of remote lets in. An address of another interface shows a new route instead, such as that of a VPN.
+func (c *rotationCheck) isRotatedOut(source netip.Addr, remote netip.AddrPort) bool {
+	if !source.IsValid() {
+		return false
+	}
+	if now := time.Now(); now.Sub(c.checkedAt) > time.Second {
+		c.checkedAt, c.results = now, map[netip.Addr]bool{}
+	}
+	isRotated, isKnown := c.results[source]
+	if !isKnown {
+		preferred := findDefaultSource(remote)
+		isRotated = preferred != source && shareInterface(source, preferred)
+		c.results[source] = isRotated
+	}
+	return isRotated
+}
+
+// shareInterface reports whether one network interface has both addresses.
+func shareInterface(first, second netip.Addr) bool {
+	interfaces, _ := net.Interfaces() // Without the list, the kernel chooses.
+	for _, candidate := range interfaces {
+		networks, _ := candidate.Addrs()
+		matchCount := 0
+		for _, network := range networks {
+			if prefix, err := netip.ParsePrefix(network.String()); err == nil && (prefix.Addr() == first || prefix.Addr() == second) {
+				matchCount++
+			}
+		}
+		if matchCount == 2 {
+			return true
+		}
+	}
+	return false
 }
 
 // findDefaultSource returns the source address of the kernel's route to remote, or zero. It sends nothing.

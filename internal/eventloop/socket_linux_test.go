@@ -94,3 +94,17 @@ func TestSocketForgetsTheSourcesOfSilentPeers(t *testing.T) {
 	}
 	require.Equal(t, 2*minSourceCount+1, s.sources.Len())
 }
+
+// The loopback interface has ::1 and 127.0.0.1, of which the kernel prefers the latter for remote. It lacks 127.0.0.2.
+func TestSourceStaysIfTheKernelPrefersAnotherAddressOfItsInterface(t *testing.T) {
+	preferred, remote := netip.MustParseAddr("127.0.0.1"), netip.MustParseAddrPort("127.0.0.1:9")
+	if !shareInterface(preferred, netip.IPv6Loopback()) {
+		t.Skip("the loopback interface has no IPv6 address")
+	}
+	s := &rawSocket{sources: lru.New[netip.AddrPort, sourceEntry](1)}
+	for source, isExpected := range map[netip.Addr]bool{netip.IPv6Loopback(): true, preferred: false, preferred.Next(): false} {
+		s.sources.Add(remote, sourceEntry{address: source, isChecked: true, isDefault: true})
+		_, isFixed := s.findFixedSource(remote)
+		require.Equal(t, isExpected, isFixed, source)
+	}
+}

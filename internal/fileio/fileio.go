@@ -73,7 +73,7 @@ func DecodeTOML(data []byte, target any) error {
 func Replace(path string, data []byte, mode os.FileMode) error {
 	path, err := followLinks(path)
 	if err == nil {
-		err = writeFile(path, mode, writeBytes(data), (*os.File).Sync, os.Rename)
+		err = writeFile(path, mode, writeBytes(data), (*os.File).Sync, rename)
 	}
 	if err == nil {
 		_ = SyncDirectory(filepath.Dir(path)) // The content is written, and some file systems refuse the call.
@@ -91,7 +91,7 @@ func ReplaceCache(path string, data []byte) error {
 
 // ReplaceUnsynced replaces a private file without waiting for the disk, so a power loss soon after may damage it.
 func ReplaceUnsynced(path string, data []byte) error {
-	return writeFile(path, PrivateMode, writeBytes(data), func(*os.File) error { return nil }, os.Rename)
+	return writeFile(path, PrivateMode, writeBytes(data), func(*os.File) error { return nil }, rename)
 }
 
 func writeBytes(data []byte) func(io.Writer) error {
@@ -162,7 +162,7 @@ func moveIfAbsent(source, target string) error {
 	if err := checkAbsent(target); err != nil {
 		return err
 	}
-	return os.Rename(source, target)
+	return rename(source, target)
 }
 
 func createFile(path string, mode os.FileMode) (*os.File, error) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -58,6 +59,9 @@ func writeValue(w http.ResponseWriter, r *http.Request, found *pollen.Record, er
 	}
 	if err != nil {
 		return err
+	}
+	if required := r.Header.Values("If-Match"); len(required) > 0 && !matchETag(required, formatETag(found.Hash()), "") {
+		return fmt.Errorf("%w: the current version is %s, but If-Match is %.200s", pollen.ErrPreconditionFailed, found.Hash(), strings.Join(required, ", "))
 	}
 	if matchETag(r.Header.Values("If-None-Match"), formatETag(found.Hash()), weakPrefix) {
 		w.WriteHeader(http.StatusNotModified)

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// writeTimeout is the time after which a client that reads nothing of its response is disconnected.
-	writeTimeout = 5 * time.Second
+	// writeTimeout is the time after which a client that reads nothing of its response is disconnected. Its kernel shows
+	// progress only in steps of about 64 kB, so a short one would end a steady reader too. Event streams have none.
+	writeTimeout = 10 * time.Minute
 	// sendBufferSize limits the kernel's buffer of a connection, and one write. A blocked write continues only when
 	// much of that buffer is free, so a large one would hide the progress of a slow client.
 	sendBufferSize = 16 << 10
@@ -58,7 +59,11 @@ func (w timeoutWriter) Write(data []byte) (writtenSize int, err error) {
 }
 
 func (w timeoutWriter) renewDeadline() {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)) // The next write fails too.
+	deadline := time.Now().Add(writeTimeout)
+	if w.Header().Get("Content-Type") == "text/event-stream" {
+		deadline = time.Time{}
+	}
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline) // The next write fails too.
 }
 
 // Unwrap serves http.ResponseController.

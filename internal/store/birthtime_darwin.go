@@ -15,3 +15,5 @@ func readBirthTime(file *os.File) time.Time {
 	}
 	return time.Unix(status.Btim.Unix())
 }
+
+func hasTransientInodes(*os.File) bool { return false }

@@ -15,3 +15,9 @@ func readBirthTime(file *os.File) time.Time {
 	}
 	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))
 }
+
+// hasTransientInodes reports whether file is on FAT or exFAT, whose drivers number the files as they load them.
+func hasTransientInodes(file *os.File) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &status) == nil && (status.Type == unix.MSDOS_SUPER_MAGIC || status.Type == unix.EXFAT_SUPER_MAGIC)
+}

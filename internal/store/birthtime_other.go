@@ -8,3 +8,5 @@ import (
 )
 
 func readBirthTime(*os.File) time.Time { return time.Time{} }
+
+func hasTransientInodes(*os.File) bool { return false }

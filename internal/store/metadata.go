@@ -16,8 +16,9 @@ const (
 	maxCopyDuration = 100 * time.Millisecond
 )
 
-// fileMetadata identifies a file. A copy can preserve modifiedAt, but not inode, changedAt or createdAt.
+// fileMetadata identifies a file. A copy can preserve modifiedAt, and on macOS and Windows createdAt, but neither inode nor changedAt.
 type fileMetadata struct {
+	// inode is zero if it changes with each mount.
 	inode uint64
 	// createdAt is zero if the file system does not record it.
 	createdAt, modifiedAt, changedAt time.Time

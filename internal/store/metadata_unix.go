@@ -12,5 +12,9 @@ import (
 func readMetadata(file *os.File) (fileMetadata, error) {
 	var status unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &status)
-	return fileMetadata{status.Ino, readBirthTime(file), time.Unix(status.Mtim.Unix()), time.Unix(status.Ctim.Unix())}, err
+	metadata := fileMetadata{status.Ino, readBirthTime(file), time.Unix(status.Mtim.Unix()), time.Unix(status.Ctim.Unix())}
+	if !metadata.createdAt.IsZero() && hasTransientInodes(file) {
+		metadata.inode = 0
+	}
+	return metadata, err
 }

@@ -203,3 +203,34 @@ func TestKnownBugChangeOfOwnerCountsAsACopyWithoutBirthTimes(t *testing.T) {
 		require.False(t, unchanged.detectRestore(evidence, unchanged.pendingOffset))
 	})
 }
+
+func TestRefusedRenameOfTheMarkerFailsNoCommit(t *testing.T) {
+	for name, expected := range map[string]struct{ isRestored, isRefusalOver bool }{
+		"restart during the refusal": {}, "restart after it": {isRefusalOver: true}, "restore during it": {isRestored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			f := openFileFixture(t, filepath.Join(directory, "store"))
+			f.MarkOriginal()
+			f.waitUntilIdle()
+			runShell(t, directory, "cp -a store backup")
+			f.files.marker.rename = func(string, string) error { return os.ErrPermission }
+			for index := range byte(4) {
+				if index == 3 && expected.isRefusalOver {
+					f.files.marker.rename = os.Rename
+				}
+				f.SetState("key", []byte{index})
+				f.waitUntilIdle()
+				require.NoError(t, f.Err())
+			}
+			markers, err := listFileNumbers(filepath.Join(directory, "store"), markerNameFormat)
+			require.NoError(t, err)
+			require.Len(t, markers, map[bool]int{true: 1, false: 2}[expected.isRefusalOver])
+			require.NoError(t, f.files.Close())
+			if expected.isRestored {
+				runShell(t, directory, "cp backup/*.log backup/*.header store")
+			}
+			require.Equal(t, expected.isRestored, f.reopen(t).IsRestored())
+		})
+	}
+}

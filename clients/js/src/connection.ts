@@ -5,6 +5,7 @@ import { buffer } from "node:stream/consumers";
 
 import type { Deadline } from "./deadline.js";
 import { PollenError } from "./error.js";
+import { Limiter } from "./limiter.js";
 import { type VerifiedRequestOptions, VerifyingAgent } from "./proof.js";
 import { readLine } from "./text.js";
 
@@ -39,6 +40,8 @@ export interface ApiResponse {
 const RESPONSE_MARGIN_MS = 1000;
 /** The silence after which an event stream counts as broken. It has a comment every 15 s. */
 const MAX_STREAM_SILENCE_MS = 30_000;
+/** Limits the connections of reads, and those of writes, which take longer. Each event stream has its own. */
+const MAX_CONNECTIONS = 128;
 
 /** Sends requests to one peer. It uses node:http, because fetch would rewrite the names "." and "..". */
 export class Connection {
@@ -46,6 +49,8 @@ export class Connection {
   networkId?: string;
   readonly #location: PeerLocation;
   readonly #agent = new VerifyingAgent();
+  readonly #reads = new Limiter(MAX_CONNECTIONS);
+  readonly #writes = new Limiter(MAX_CONNECTIONS);
   #endpointRead?: Promise<Endpoint>;
 
   constructor(location: PeerLocation) {
@@ -54,6 +59,8 @@ export class Connection {
 
   /** Returns a successful response. */
   async call(apiRequest: ApiRequest, deadline: Deadline): Promise<ApiResponse> {
+    const limiter = apiRequest.isWrite ? this.#writes : this.#reads;
+    await limiter.acquire(deadline);
     try {
       const endpoint = await deadline.waitFor(this.#findEndpoint(), "the files of the data directory");
       const timeoutMs = deadline.getRemainingMs();
@@ -62,6 +69,8 @@ export class Connection {
       return { headers: response.headers, body: await buffer(response) };
     } catch (error) {
       throw convertError(error, apiRequest, deadline.signal);
+    } finally {
+      limiter.release();
     }
   }
 
@@ -91,12 +100,9 @@ export class Connection {
     return (this.#endpointRead ??= readEndpoint(this.#location.dataDirectory).finally(() => (this.#endpointRead = undefined)));
   }
 
-  async #open(
-    { url, token }: Endpoint,
-    { method, path, query, headers, body, owner }: ApiRequest,
-    timeout: number,
-    signal?: AbortSignal,
-  ): Promise<IncomingMessage> {
+  async #open(endpoint: Endpoint, apiRequest: ApiRequest, timeout: number, signal?: AbortSignal): Promise<IncomingMessage> {
+    const { url, token } = endpoint;
+    const { method, path, query, headers, body, owner } = apiRequest;
     const options: VerifiedRequestOptions = {
       method,
       path: `${path}?${encodeQuery(query)}`,
@@ -112,13 +118,19 @@ export class Connection {
       proof: { url, token, isDirect: "dataDirectory" in this.#location, timeoutMs: timeout, signal },
     };
     let timer: NodeJS.Timeout | undefined;
-    const response = await new Promise<IncomingMessage>((resolve, reject) => {
-      const outgoing = request(url, options, resolve).on("error", reject);
+    const response = await new Promise<IncomingMessage | undefined>((resolve, reject) => {
+      const outgoing = request(url, options, resolve).on("error", (error: NodeJS.ErrnoException) => {
+        // The peer may have closed an idle connection just before its reuse. Each further attempt takes another one.
+        const isStale = outgoing.reusedSocket && (error.code === "ECONNRESET" || error.code === "EPIPE");
+        if (isStale && !apiRequest.isWrite) resolve(undefined);
+        else reject(error);
+      });
       const fail = () => outgoing.destroy(new Error(`no data from ${url} for ${timeout} ms`));
       // The socket's own timeout starts only after the proof.
       timer = setTimeout(fail, timeout);
       outgoing.on("timeout", fail).end(body);
     }).finally(() => clearTimeout(timer));
+    if (!response) return this.#open(endpoint, apiRequest, timeout, signal);
     if (response.statusCode === 200) return response;
     const problem = JSON.parse((await buffer(response)).toString());
     throw new PollenError(problem.code, problem.detail, { outcomeUnknown: problem.outcome_unknown });

@@ -1,3 +1,5 @@
+import { setMaxListeners } from "node:events";
+
 import { PollenError } from "./error.js";
 
 export interface RequestOptions {
@@ -20,6 +22,8 @@ export class Deadline {
     if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
       throw new PollenError("invalid", `timeoutMs is ${timeoutMs}, expected a positive number up to ${MAX_TIMEOUT_MS}`);
     }
+    // Each request of a call, and each call that shares the signal, listens to it. Node.js warns from 11 listeners on.
+    if (signal) setMaxListeners(0, signal);
     this.signal = signal;
     this.#endMs = performance.now() + timeoutMs;
   }
