@@ -20,9 +20,9 @@ type Status struct {
 	NetworkID string `json:"network_id"`
 	// ID identifies this node to other peers. It is unrelated to any Owner.
 	ID string `json:"id"`
-	// Reachability is "public", "relayed" (behind NAT) or "unknown".
+	// Reachability is "public" (declared or confirmed), "relayed" (behind NAT, or untested) or "unknown" (without a relay).
 	Reachability string `json:"reachability"`
-	// Address is set if Reachability is "public".
+	// Address is what the peer publishes. Unless Reachability is "public", it is untested or missing.
 	Address netip.AddrPort `json:"address,omitzero"`
 	// Registered reports whether the peer holds a lease, without which it gets no new slots.
 	Registered bool `json:"registered"`

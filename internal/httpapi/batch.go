@@ -64,7 +64,7 @@ func (a *peerAPI) lookUpBatch(w http.ResponseWriter, r *http.Request) error {
 		acquireContext, cancel = context.WithTimeout(acquireContext, defaultTimeout)
 		defer cancel()
 	}
-	if err := a.batchSlots.Acquire(acquireContext, int64(len(addresses))); err != nil {
+	if err := acquireSlots(acquireContext, w, a.batchSlots, int64(len(addresses))); err != nil {
 		return fmt.Errorf("wait for other batches, of %d addresses at most: %w", maxRunningAddresses, err)
 	}
 	defer a.batchSlots.Release(int64(len(addresses)))
@@ -108,7 +108,7 @@ func serveWatch[T any](a *peerAPI, w http.ResponseWriter, r *http.Request, addre
 		return err
 	}
 	slotCount := int64(min(addressCount, pollen.MaxWatches))
-	isAcquired := a.watchSlots.Acquire(acquireContext, slotCount) == nil
+	isAcquired := acquireSlots(acquireContext, w, a.watchSlots, slotCount) == nil
 	if isAcquired {
 		defer a.watchSlots.Release(slotCount)
 	}

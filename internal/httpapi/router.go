@@ -8,13 +8,16 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
-	// writeTimeout is the time after which a client that reads nothing of its response is disconnected. Its kernel shows
-	// progress only in steps of about 64 kB, so a short one would end a steady reader too. Event streams have none.
-	writeTimeout = 10 * time.Minute
+	// evictionTimeout is the time in which a blocked write must end once another request lacks capacity. Otherwise a client may
+	// read as slowly as it likes: its kernel shows progress only in steps of about 64 kB, so a steady one looks stalled.
+	evictionTimeout = 2 * time.Second
 	// sendBufferSize limits the kernel's buffer of a connection, and one write. A blocked write continues only when
 	// much of that buffer is free, so a large one would hide the progress of a slow client.
 	sendBufferSize = 16 << 10
@@ -42,14 +45,20 @@ type Route struct {
 type router struct {
 	routes []Route
 	token  string
+	// writers are those of the requests in progress, with the latest deadline that acquireSlots has set.
+	writers map[timeoutWriter]time.Time
+	mutex   sync.Mutex
 }
 
-// timeoutWriter gives each write of a response writeTimeout.
-type timeoutWriter struct{ http.ResponseWriter }
+// timeoutWriter starts each write of a response without a deadline.
+type timeoutWriter struct {
+	http.ResponseWriter
+	router *router
+}
 
 func (w timeoutWriter) Write(data []byte) (writtenSize int, err error) {
 	for part := range slices.Chunk(data, sendBufferSize) {
-		w.renewDeadline()
+		w.setDeadline(time.Time{})
 		size, err := w.ResponseWriter.Write(part)
 		if writtenSize += size; err != nil {
 			return writtenSize, err
@@ -58,21 +67,52 @@ func (w timeoutWriter) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, nil
 }
 
-func (w timeoutWriter) renewDeadline() {
-	deadline := time.Now().Add(writeTimeout)
-	if w.Header().Get("Content-Type") == "text/event-stream" {
-		deadline = time.Time{}
-	}
+func (w timeoutWriter) setDeadline(deadline time.Time) {
 	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline) // The next write fails too.
+}
+
+// acquireSlots takes count of slots for the response w. If they are missing, it first disconnects the clients that do not read.
+func acquireSlots(ctx context.Context, w http.ResponseWriter, slots *semaphore.Weighted, count int64) error {
+	if slots.TryAcquire(count) {
+		return nil
+	}
+	if own, isRouted := w.(timeoutWriter); isRouted {
+		own.router.mutex.Lock()
+		for other, deadline := range own.router.writers {
+			if time.Now().After(deadline) {
+				own.router.writers[other] = time.Now().Add(evictionTimeout)
+				other.setDeadline(own.router.writers[other])
+			}
+		}
+		own.router.mutex.Unlock()
+	}
+	return slots.Acquire(ctx, count)
+}
+
+func (rt *router) addWriter(w timeoutWriter) {
+	rt.mutex.Lock()
+	defer rt.mutex.Unlock()
+	if rt.writers == nil {
+		rt.writers = map[timeoutWriter]time.Time{}
+	}
+	rt.writers[w] = time.Time{}
+}
+
+// removeWriter also clears the deadline of w, because the server writes the end of the response later.
+func (rt *router) removeWriter(w timeoutWriter) {
+	rt.mutex.Lock()
+	defer rt.mutex.Unlock()
+	delete(rt.writers, w)
+	w.setDeadline(time.Time{})
 }
 
 // Unwrap serves http.ResponseController.
 func (w timeoutWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (rt *router) ServeHTTP(response http.ResponseWriter, r *http.Request) {
-	w := timeoutWriter{response}
-	// The server writes the end of the response after the handler has returned.
-	defer w.renewDeadline()
+	w := timeoutWriter{response, rt}
+	rt.addWriter(w)
+	defer rt.removeWriter(w)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if err := rt.dispatch(w, r); err != nil {

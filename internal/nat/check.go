@@ -20,6 +20,7 @@ const (
 type check struct {
 	*Monitor
 	dialing
+	beganAt time.Duration
 	// seedPeers have no relays. The current partners come first, and the others in random order.
 	seedPeers    []ring.Contact
 	observations []observation
@@ -37,7 +38,7 @@ type observation struct {
 }
 
 func (m *Monitor) startCheck() {
-	c := &check{Monitor: m}
+	c := &check{Monitor: m, beganAt: m.env.Now()}
 	m.check = c
 	var found []ring.Contact
 	if m.options.FindSeedPeers != nil {

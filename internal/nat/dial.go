@@ -18,6 +18,8 @@ const (
 	conclusiveCount = 2
 	// dialBackDelay is how much later than its DialReply a DialBack may arrive.
 	dialBackDelay = 400 * time.Millisecond
+	// minSeedDelay is the least time that the first seed peers get to arrive.
+	minSeedDelay = 20 * time.Millisecond
 	// maxMappingLifetime is above the longest common NAT timeout.
 	maxMappingLifetime = 6 * time.Minute
 )
@@ -159,7 +161,9 @@ func (c *check) applyEvidence() {
 		c.selectRelays()
 	case !c.evidence.IsConfirmed && !c.isDetermined && c.checkInterval == 0:
 		// The first check usually precedes the seed peers, and a second one spares the group a change of the contact.
+		// It follows their arrival at once, before lookups have contacted the few dialers of a small network.
 		c.endCheck(maxCheckInterval)
+		c.scheduleCheck(min(2*(c.env.Now()-c.beganAt)+minSeedDelay, minCheckInterval))
 	default:
 		c.acceptAddress(c.evidence.Address, c.evidence.IsConfirmed)
 	}

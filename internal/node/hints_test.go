@@ -113,7 +113,10 @@ func TestFalseHintsHideNoMember(t *testing.T) {
 // All members of a group move behind firewalls at once, while the peers without a slot stay reachable.
 func TestGroupServesAfterAllItsAddressesAreWithdrawn(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRecording(startNetwork(t, 16, 7, 0, cluster.DisableResizes, cluster.DisableRotation))
+	n := startNetwork(t, 16, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
+	// The recording restarts all peers, and those without a slot must have synced their keys by then.
+	n.RunFor(30 * time.Second)
+	r := startRecording(n)
 	members := r.ListMembers(r.Supervisor.Proofs()[0].Config())
 	for _, peer := range members {
 		cluster.CrashPeers([]*testPeer{peer})

@@ -55,9 +55,10 @@ type link struct {
 	// overtakenAt is when a call that tried this relay first was answered on another path. An answer
 	// through this relay resets it.
 	overtakenAt time.Duration
-	// unansweredSince is the time of the first request since lastReceived, or of the latest relayed one after that.
+	// unansweredSince is the time of the first request since the latest direct datagram, or of the latest relayed one after that.
 	unansweredSince time.Duration
-	// bypassedAt is when a reply of the peer last came through a relay.
+	unansweredCount uint8
+	// bypassedAt is the start of the latest call whose reply came through a relay.
 	bypassedAt time.Duration
 	hint       hintState
 	// relayCursor rotates the first choice among the relays of a contact.
