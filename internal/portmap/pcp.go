@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -106,7 +107,7 @@ func exchangePCP(connection net.Conn, request *pcpMessage) (*pcpMessage, error) 
 // parsePCPResponse returns neither a response nor an error for a datagram that the client must ignore (sections 8.3 and 11.4).
 func parsePCPResponse(datagram []byte, request *pcpMessage) (*pcpMessage, error) {
 	response := new(pcpMessage)
-	padded := append(datagram[:len(datagram):len(datagram)], make([]byte, binary.Size(response))...)
+	padded := slices.Concat(datagram, make([]byte, binary.Size(response)))
 	_, _ = binary.Decode(padded, binary.BigEndian, response) // The padding suffices.
 	isComplete := len(datagram) >= binary.Size(response)
 	isMatching := response.Nonce == request.Nonce && response.Protocol == request.Protocol && response.InternalPort == request.InternalPort

@@ -53,7 +53,8 @@ func TestLostRequestIsRetransmitted(t *testing.T) {
 			})
 			m.refreshMappings(t.Context())
 			require.Equal(t, []uint16{testPort, testPort}, m.ports)
-			require.Equal(t, <-requests, <-requests)
+			lost, repeated := <-requests, <-requests
+			require.Equal(t, lost, repeated)
 		})
 	}
 }
