@@ -100,6 +100,7 @@ func TestPartialWritesThroughAForwarderLeaveItsWritesFree(t *testing.T) {
 				n.RunFor(time.Second)
 			}
 			write, storedCount := buildWrite("own", 0), 0
+			write.Client = n.Client.Transport.Self()
 			for slot, member := range members {
 				members[0].Transport.Send(config.Contact(slot), write)
 				n.RunFor(100 * time.Millisecond)

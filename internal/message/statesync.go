@@ -159,7 +159,7 @@ type RecordBatchRequest struct {
 	MinSequences []uint64
 	// Bulk asks for a BulkRecordBatch instead of a RecordBatch.
 	Bulk bool
-	// Yields lets a source whose processor is busy answer with Busy, and gives the reply a small share of its upload.
+	// Yields gives the reply a small share of the upload.
 	Yields bool
 }
 

@@ -88,12 +88,8 @@ type Gate struct {
 // fans out also yields to loadDelay, the load signal: it costs other peers more than the local one.
 func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDelay time.Duration) bool {
 	limit := MaxQueueDelay
-	switch work.Class {
-	case ClassRead:
+	if work.Class == ClassRead {
 		limit = maxReadDelay
-	case ClassLearner:
-		limit = 0
-	default:
 	}
 	usage, budget := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
 	if usage > budget && work.Bytes > minFanoutBytes {

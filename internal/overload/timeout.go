@@ -27,6 +27,12 @@ type Signal interface {
 	GetLoadDelay() time.Duration
 }
 
+// Urgency is an optional method of a Signal.
+type Urgency interface {
+	// IsUrgent reports whether the work that the signal times must go on although it adds to the load.
+	IsUrgent() bool
+}
+
 // Wait is the multiple of the load signal that a timeout includes.
 type Wait time.Duration
 
@@ -36,6 +42,8 @@ const (
 	// Fallback is the wait for a procedure of several round trips, before a more expensive one
 	// starts: a broadcast, a new agreement round, an eviction or a route search.
 	Fallback Wait = 32
+	// urgentFallback replaces Fallback while waiting is the greater risk.
+	urgentFallback Wait = 8
 )
 
 // maxExtension bounds the delay that an overload adds to the reaction to a real failure.
@@ -43,5 +51,10 @@ const maxExtension = 30 * time.Second
 
 // ExtendTimeout returns timeout, which suits an idle network, extended for the current load.
 func ExtendTimeout(signal Signal, timeout time.Duration, wait Wait) time.Duration {
-	return timeout + min(time.Duration(wait)*signal.GetLoadDelay(), maxExtension)
+	delay := signal.GetLoadDelay()
+	urgency, hasUrgency := signal.(Urgency)
+	if hasUrgency && delay > 0 && wait == Fallback && urgency.IsUrgent() {
+		wait = urgentFallback
+	}
+	return timeout + min(time.Duration(wait)*delay, maxExtension)
 }

@@ -80,7 +80,7 @@ func (v *Replica) mustReachAllMembers(request *rpc.Request, write *message.Write
 
 func (v *Replica) isInDebt(request *rpc.Request, write *message.Write) bool {
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
-	return found && membership.Debts.GetPressure(writedebt.NewAccount(membership.Config, request.From, request.Address)) > 0
+	return found && membership.Debts.GetPressure(writedebt.NewAccount(membership.Config, request.From, request.Address, write.IsForwarded())) > 0
 }
 
 // restoreValues returns write with the stored records in place of those whose values it omits, or nil if one is missing.
@@ -160,7 +160,7 @@ func (v *Replica) storeWrite(membership Membership, request *rpc.Request, write 
 		return vote
 	}
 	change := v.planChange(write)
-	change.sender = writedebt.NewAccount(membership.Config, request.From, request.Address)
+	change.sender = writedebt.NewAccount(membership.Config, request.From, request.Address, write.IsForwarded())
 	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}

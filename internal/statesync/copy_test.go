@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/rpc"
 	"pollen.example/pollen/internal/statesync"
@@ -135,29 +134,6 @@ func TestOnlyABackgroundCopyYieldsToABusyProcessor(t *testing.T) {
 	require.Less(t, measureCopyOnBusyCore(t, 0.1, true), 5*time.Second)
 	require.Less(t, measureCopyOnBusyCore(t, 0.9, false), 5*time.Second)
 	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.9, true).Seconds(), 5, "seconds at the lowest rate")
-}
-
-// refusingAdmission is that of a source whose processor is busy.
-type refusingAdmission struct{ rpc.Admission }
-
-func (refusingAdmission) Admit(work overload.Work) bool { return work.Class != overload.ClassLearner }
-
-func TestBusySourcesServeACopyOnceAMemberNeedsIt(t *testing.T) {
-	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 500, 1, 0)
-	sources, learner := g.AddPeers(8, records...), g.AddPeer()
-	for _, source := range sources {
-		source.Transport.SetHandler(func(request *rpc.Request) {
-			request.Admission = refusingAdmission{}
-			source.Mux.Dispatch(request)
-		})
-	}
-	config, isDone := syncgroup.BuildConfig(sources...), false
-	learner.CopyInBackground(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
-	g.RunFor(time.Minute)
-	require.Zero(t, learner.CountRecords())
-	require.Less(t, runCopy(g, learner, sources), 5*time.Second)
-	require.True(t, isDone)
-	learner.RequireHolds(records...)
 }
 
 func TestNearlyCurrentStoreWaitsForNoSilentMember(t *testing.T) {

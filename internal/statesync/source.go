@@ -195,9 +195,9 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 	if !s.admitReply(request) {
 		return
 	}
-	if m.Yields && !request.Admit(overload.Work{Class: overload.ClassLearner, IgnoresUplink: true}) {
-		request.Reply(&message.Busy{})
-		return
+	if m.Yields {
+		// That only selects the class. A refusal would save little, and a group that waits for its learners loses slack.
+		request.Admit(overload.Work{Class: overload.ClassLearner, IgnoresUplink: true})
 	}
 	var batch message.RecordBatch
 	for index, key := range m.Keys {

@@ -55,12 +55,14 @@ type Account struct {
 	prefix keyspace.Prefix
 	member identity.ID
 	source netip.Prefix
+	// isForwarded separates what a member forwards from what it pushes in anti-entropy, which other members lack by nature.
+	isForwarded bool
 }
 
 // NewAccount returns the account of sender in config. Other peers than members share one if address is zero, as behind a relay.
-func NewAccount(config *ring.Config, sender identity.ID, address netip.AddrPort) Account {
+func NewAccount(config *ring.Config, sender identity.ID, address netip.AddrPort, isForwarded bool) Account {
 	if config.FindSlot(sender) >= 0 {
-		return Account{prefix: config.Prefix, member: sender}
+		return Account{prefix: config.Prefix, member: sender, isForwarded: isForwarded}
 	}
 	return Account{prefix: config.Prefix, source: ratelimit.GetSource(address)}
 }

@@ -29,7 +29,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	network := virtual.New(testseed.Get(t, 1))
 	ledger := writedebt.NewLedger(network.AddHost("member", virtual.MakeAddress(1)))
-	return &fixture{Network: network, Ledger: ledger, sender: writedebt.NewAccount(config, identity.ID{1}, netip.AddrPort{})}
+	return &fixture{Network: network, Ledger: ledger, sender: writedebt.NewAccount(config, identity.ID{1}, netip.AddrPort{}, true)}
 }
 
 func (f *fixture) addRecords(recordCount int, role record.Role) {
@@ -55,7 +55,7 @@ func TestOnlyASenderThatOmitsManyMembersPays(t *testing.T) {
 				maxPressure = max(maxPressure, f.runSession(recordCount, missingShare))
 			}
 			assert.Equal(t, paysWork, maxPressure > 0, "%d records for each session, missing share %v", recordCount, missingShare)
-			assert.Zero(t, f.GetPressure(writedebt.NewAccount(config, identity.ID{2}, netip.AddrPort{})))
+			assert.Zero(t, f.GetPressure(writedebt.NewAccount(config, identity.ID{2}, netip.AddrPort{}, true)))
 		}
 	}
 }
@@ -101,6 +101,6 @@ func TestPromisesAndWritesInFlightAreNotCharged(t *testing.T) {
 
 func TestNewIdentityAtTheSameAddressKeepsItsDebt(t *testing.T) {
 	first, second := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.1:2")
-	require.Equal(t, writedebt.NewAccount(config, identity.ID{3}, first), writedebt.NewAccount(config, identity.ID{4}, second))
-	require.NotEqual(t, writedebt.NewAccount(config, identity.ID{1}, first), writedebt.NewAccount(config, identity.ID{4}, first))
+	require.Equal(t, writedebt.NewAccount(config, identity.ID{3}, first, true), writedebt.NewAccount(config, identity.ID{4}, second, true))
+	require.NotEqual(t, writedebt.NewAccount(config, identity.ID{1}, first, true), writedebt.NewAccount(config, identity.ID{4}, first, true))
 }
