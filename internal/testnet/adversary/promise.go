@@ -146,7 +146,9 @@ func sendDerivedFence(c *Colluder, request *rpc.Request) bool {
 		fence = relabel(write.Records[0], record.RoleFence)
 	}
 	for slot := range config.AllSlots().Without(config.FindSlot(c.key.ID())).All() {
-		c.transport.Send(config.Contact(slot), &message.Write{QueryHeader: message.QueryHeader{Ref: write.Ref}, Records: []*record.Record{fence}})
+		// Members ignore the further writes of a forger, so a forgery goes under another key.
+		options := rpc.CallOptions{IsOneWay: true, UsesEphemeralKey: err != nil}
+		c.transport.Call(config.Contact(slot), &message.Write{QueryHeader: message.QueryHeader{Ref: write.Ref}, Records: []*record.Record{fence}}, options, nil)
 	}
 	return true
 }
