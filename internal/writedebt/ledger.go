@@ -26,6 +26,8 @@ import (
 const (
 	// sessionWeight limits what one partner decides, because it may lag or lie.
 	sessionWeight = 4 << 10
+	// withholdingDebt is more than one failed write of a usual size causes.
+	withholdingDebt = sessionWeight * 3 / 4
 	// freeDebt needs no work, and maxDebt the most.
 	freeDebt = 3 * sessionWeight
 	maxDebt  = 2 * freeDebt
@@ -114,11 +116,12 @@ func (l *Ledger) Settle(prefix keyspace.Prefix, startedAt time.Duration, lacks f
 		case s.account.prefix != prefix || s.storedAt > startedAt-deliveryTimeout:
 			kept = append(kept, s)
 		case lacks(s.entry):
-			l.openDebt(s.account).missingSize += s.size
 			// The fewer members hold a record, the more sessions miss it, and the more copies it needs.
-			if s.missCount++; s.missCount < maxMissCount {
-				kept = append(kept, s)
+			if s.missCount < maxMissCount {
+				l.openDebt(s.account).missingSize += s.size
 			}
+			s.missCount++
+			kept = append(kept, s)
 		default:
 			l.openDebt(s.account).heldSize += s.size
 		}
@@ -152,10 +155,25 @@ func (l *Ledger) openDebt(account Account) *debt {
 	return &l.debts[index]
 }
 
+// IsWithheld reports whether the local peer should not push the record of key, because the write may be in flight, or because
+// no partner has held it and its sender has caused other misses. A new member would otherwise spread all that the others refuse.
+func (l *Ledger) IsWithheld(key keyspace.Key) bool {
+	return slices.ContainsFunc(l.samples, func(s sample) bool {
+		return s.entry.Key == key && (s.missCount == 0 || l.getDebt(s.account) > withholdingDebt)
+	})
+}
+
+func (l *Ledger) getDebt(account Account) int {
+	if index := l.findDebt(account); index >= 0 {
+		return l.debts[index].size
+	}
+	return 0
+}
+
 // GetPressure returns zero while account may write for free, and one at the highest debt.
 func (l *Ledger) GetPressure(account Account) float64 {
-	if l == nil || l.findDebt(account) < 0 {
+	if l == nil {
 		return 0
 	}
-	return float64(max(l.debts[l.findDebt(account)].size-freeDebt, 0)) / (maxDebt - freeDebt)
+	return float64(max(l.getDebt(account)-freeDebt, 0)) / (maxDebt - freeDebt)
 }
