@@ -47,6 +47,10 @@ func listMembersBySlot(n *testNetwork, config *ring.Config) []*testPeer {
 	})
 }
 
+func buildForwardedWrite(config *ring.Config, r *record.Record) *message.Write {
+	return &message.Write{QueryHeader: message.QueryHeader{Ref: config.Ref, Client: r.Owner}, Records: []*record.Record{r}}
+}
+
 func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
@@ -61,7 +65,7 @@ func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T)
 			require.NoError(t, err)
 			slots := n.Random().Perm(config.Size())[:recipientCount]
 			for _, slot := range slots {
-				sender.Transport.Send(config.Contact(slot), &message.Write{QueryHeader: message.QueryHeader{Ref: config.Ref}, Records: []*record.Record{r}})
+				sender.Transport.Send(config.Contact(slot), buildForwardedWrite(config, r))
 			}
 			n.RunFor(time.Second)
 			for _, slot := range slots {
@@ -76,17 +80,30 @@ func TestMembersStopStoringThePartialWritesOfAMemberThatDoesNoWork(t *testing.T)
 	writeFor(members[0], 5*time.Minute, config.Size()/4)
 	require.Less(t, writeFor(members[0], 10*time.Minute, config.Size()/4), 0.1, "partial writes")
 	require.InDelta(t, 1, writeFor(members[1], time.Minute, config.Size()), 0, "writes of another member")
+
+	// A restarted member knows no debts.
+	cluster.CrashPeers(members[2:3])
+	n.RestartPeers(members[2:3])
+	n.RunFor(20 * time.Second)
+	rare, err := record.Sign(record.Record{Name: "rare", Sequence: 1}, n.Parameters.ID, members[0].Key)
+	require.NoError(t, err)
+	members[0].Transport.Send(config.Contact(2), buildForwardedWrite(config, rare))
+	n.RunFor(5 * time.Minute)
+	for slot, member := range members {
+		_, isStored := member.Groups.Store().Lookup(rare.Key())
+		require.Equal(t, slot == 2, isStored, "slot %d", slot)
+	}
 	n.ServeFor(time.Minute)
 }
 
 func TestPartialWritesThroughAForwarderLeaveItsWritesFree(t *testing.T) {
 	slowtest.Skip(t)
-	for name, isMember := range map[string]bool{"client": false, "member": true} {
+	for _, name := range []string{"member", "client", "unknown configuration", "promise first", "held record"} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
 			config := n.WaitUntilHealthy(time.Minute)[0]
 			members, sender := listMembersBySlot(n, config), n.Client.Transport
-			if isMember {
+			if name == "member" {
 				sender = members[1].Transport
 			}
 			buildWrite := func(name string, forward ring.Slots) *message.Write {
@@ -96,6 +113,17 @@ func TestPartialWritesThroughAForwarderLeaveItsWritesFree(t *testing.T) {
 			}
 			for index := range 600 {
 				write := buildWrite(strconv.Itoa(index), ring.Slots(n.Random().Uint64())&config.AllSlots())
+				switch name {
+				case "unknown configuration":
+					write.Ref.Epoch += 100
+				case "promise first":
+					promise, err := write.Records[0].BuildPromise(n.Parameters.ID, record.RolePromise, 0)
+					require.NoError(t, err)
+					write.Records, write.VoteCount = []*record.Record{promise, write.Records[0]}, 1
+				case "held record":
+					sender.Send(config.Contact(0), buildWrite(strconv.Itoa(index), 0))
+					n.RunFor(100 * time.Millisecond)
+				}
 				sender.Call(config.Contact(0), write, rpc.CallOptions{}, func(message.Message, error) {})
 				n.RunFor(time.Second)
 			}

@@ -28,8 +28,9 @@ const (
 	MaxHintCount = 96
 	// MaxSymbolCount is the length of the sketch of an index.
 	MaxSymbolCount = 1408
-	// MaxKeyCount limits the keys of a RecordBatchRequest, and MaxBulkKeyCount those of one with Bulk.
-	MaxKeyCount     = 16
+	// MaxKeyCount limits the keys of a RecordBatchRequest.
+	MaxKeyCount = 16
+	// MaxBulkKeyCount replaces MaxKeyCount in a request with Bulk.
 	MaxBulkKeyCount = 32
 )
 

@@ -52,9 +52,11 @@ func startPromiseNetwork(t *testing.T, depth uint8) *promiseNetwork {
 	n.RunFor(time.Minute)
 	n.configs = n.WaitUntilHealthy(time.Minute)
 	n.members = n.ListMembers(n.configs[0])
-	n.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
+	// Only the members of a range run no anti-entropy. The copy of another peer ends with a request of the same form.
+	n.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
 		request, isRequest := m.(*message.SummaryRequest)
-		return isRequest && request.SymbolEnd > 0 && request.Scope.Source == request.Scope.Successor
+		return isRequest && request.SymbolEnd > 0 && request.Scope.Source == request.Scope.Successor &&
+			slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Prefix.Covers(request.Prefix) })
 	}
 	return n
 }

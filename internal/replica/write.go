@@ -23,6 +23,8 @@ const (
 	// After an invalid signature, a member ignores the writes of its sender for forgeryPenalty. It remembers maxForgers.
 	forgeryPenalty = time.Minute
 	maxForgers     = 256
+	// maxSpreadWrites covers the retries of a busy forwarder's clients.
+	maxSpreadWrites = 256
 )
 
 // handleWrite votes on write and forwards it. A write that no member can accept gets no reply:
@@ -31,8 +33,9 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	if forgedAt, found := v.forgedAt.Get(request.From); found && v.env.Now()-forgedAt < forgeryPenalty {
 		return
 	}
-	config := v.authority.FindConfig(write.Ref)
-	if v.mustReachAllMembers(request, write, config) {
+	config := v.findForwardingConfig(write.Records[0].Key(), write.Ref)
+	reachesAll := v.mustReachAllMembers(request, write, config)
+	if reachesAll {
 		header := write.QueryHeader
 		header.Forward = config.AllSlots()
 		write = write.CopyWithHeader(header).(*message.Write)
@@ -66,21 +69,34 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	default:
 		v.sendVote(request, write, vote, nil)
 	}
-	if vote.Status != message.VoteNeedsWork || !v.isInDebt(request, write) {
+	if reachesAll {
+		v.spreadWrites.Add(write.Digest(), struct{}{})
+	}
+	if !v.isShareOfDebtor(request, write) {
 		v.forwardWrite(request, write)
 	}
 }
 
-// mustReachAllMembers reports whether write asks for the forwarding of a new record on behalf of a peer outside config, which may be nil.
-// Members charge the forwarder for those that it omits. So only a member may name a share, and none that is in debt.
+// mustReachAllMembers reports whether write asks for the first forwarding of records on behalf of a peer outside config, which may be nil.
+// Members charge the forwarder for those that it omits. So only a member may name a share, and no debtor.
 func (v *Replica) mustReachAllMembers(request *rpc.Request, write *message.Write, config *ring.Config) bool {
-	isRecord := func(r *record.Record) bool { return r.Role == record.RoleRecord }
-	return write.Forward != 0 && config != nil && config.FindSlot(request.From) < 0 && slices.ContainsFunc(v.planChange(write).records, isRecord)
+	isOutsider := write.Forward != 0 && config != nil && config.FindSlot(request.From) < 0
+	return isOutsider && hasRecords(write) && !v.spreadWrites.Contains(write.Digest())
 }
 
-func (v *Replica) isInDebt(request *rpc.Request, write *message.Write) bool {
+// hasRecords reports whether write has more than promises.
+func hasRecords(write *message.Write) bool {
+	return slices.ContainsFunc(write.Records, func(r *record.Record) bool { return r.Role == record.RoleRecord })
+}
+
+// isShareOfDebtor reports whether write names a share of the members, although the earlier writes of its sender were incomplete.
+func (v *Replica) isShareOfDebtor(request *rpc.Request, write *message.Write) bool {
+	if write.Forward == 0 || !hasRecords(write) {
+		return false
+	}
 	membership, found := v.authority.SelectMembership(write.Records[0].Key(), write.Ref)
-	return found && membership.Debts.GetPressure(writedebt.NewAccount(membership.Config, request.From, request.Address, write.IsForwarded())) > 0
+	return found && write.Forward != membership.Config.AllSlots() &&
+		membership.Debts.IsDebtor(writedebt.NewAccount(membership.Config, request.From, request.Address, write.IsForwarded()))
 }
 
 // restoreValues returns write with the stored records in place of those whose values it omits, or nil if one is missing.
@@ -127,6 +143,10 @@ func describeWrite(write *message.Write, config *ring.Config) overload.Work {
 // record that needed no secret key is not forwarded, but repair must still be able to copy a stored one.
 func isWellFormed(write *message.Write) bool {
 	usesForwarder := write.Forward != 0 || write.IsForwarded()
+	if write.Forward != 0 && write.Records[0].Role != record.RoleRecord && hasRecords(write) {
+		// A forwarder would take it for a prepare, and send its records to only some members.
+		return false
+	}
 	return !slices.ContainsFunc(write.Records, func(r *record.Record) bool {
 		return r.Pruned || !write.Ref.Prefix.Contains(r.Key()) || usesForwarder && r.Owner.HasSmallOrder()
 	})
@@ -158,6 +178,10 @@ func (v *Replica) storeWrite(membership Membership, request *rpc.Request, write 
 	vote := message.Vote{Ref: membership.Config.Ref, Status: v.checkRecords(membership, write.Records), IsPartial: membership.IsPartial}
 	if vote.Status != message.VoteSaved {
 		return vote
+	}
+	isPush := request.IsOneWay && !write.IsForwarded()
+	if isPush && membership.Debts.HasDebtor(membership.Config.Prefix) {
+		return message.Vote{}
 	}
 	change := v.planChange(write)
 	change.sender = writedebt.NewAccount(membership.Config, request.From, request.Address, write.IsForwarded())

@@ -26,8 +26,8 @@ import (
 const (
 	// sessionWeight limits what one partner decides, because it may lag or lie.
 	sessionWeight = 4 << 10
-	// withholdingDebt is more than one failed write of a usual size causes.
-	withholdingDebt = sessionWeight * 3 / 4
+	// minDebtorDebt is more than a few failed writes or one lagging partner cause.
+	minDebtorDebt = sessionWeight + 1
 	// freeDebt needs no work, and maxDebt the most.
 	freeDebt = 3 * sessionWeight
 	maxDebt  = 2 * freeDebt
@@ -46,7 +46,7 @@ const (
 	// deliveryTimeout is the time in which a write reaches all running members.
 	deliveryTimeout = 5 * time.Second
 	// maxMissCount limits the sessions that one record is charged for.
-	maxMissCount = 4
+	maxMissCount = 2
 	// maxSampleCount limits the records that await a session, and maxAccountCount the senders in debt.
 	maxSampleCount  = 256
 	maxAccountCount = 256
@@ -116,12 +116,11 @@ func (l *Ledger) Settle(prefix keyspace.Prefix, startedAt time.Duration, lacks f
 		case s.account.prefix != prefix || s.storedAt > startedAt-deliveryTimeout:
 			kept = append(kept, s)
 		case lacks(s.entry):
+			l.openDebt(s.account).missingSize += s.size
 			// The fewer members hold a record, the more sessions miss it, and the more copies it needs.
-			if s.missCount < maxMissCount {
-				l.openDebt(s.account).missingSize += s.size
+			if s.missCount++; s.missCount < maxMissCount {
+				kept = append(kept, s)
 			}
-			s.missCount++
-			kept = append(kept, s)
 		default:
 			l.openDebt(s.account).heldSize += s.size
 		}
@@ -155,25 +154,23 @@ func (l *Ledger) openDebt(account Account) *debt {
 	return &l.debts[index]
 }
 
-// IsWithheld reports whether the local peer should not push the record of key, because the write may be in flight, or because
-// no partner has held it and its sender has caused other misses. A new member would otherwise spread all that the others refuse.
-func (l *Ledger) IsWithheld(key keyspace.Key) bool {
-	return slices.ContainsFunc(l.samples, func(s sample) bool {
-		return s.entry.Key == key && (s.missCount == 0 || l.getDebt(s.account) > withholdingDebt)
-	})
-}
+// IsDebtor reports whether account has missed more members than failed writes explain. It may still write for free.
+func (l *Ledger) IsDebtor(account Account) bool { return l.getDebt(account) >= minDebtorDebt }
 
-func (l *Ledger) getDebt(account Account) int {
-	if index := l.findDebt(account); index >= 0 {
-		return l.debts[index].size
-	}
-	return 0
+// HasDebtor reports whether a sender in prefix is a debtor. Members then neither send nor
+// accept the pushes of anti-entropy, which would spread any record that a single member has accepted from that sender.
+func (l *Ledger) HasDebtor(prefix keyspace.Prefix) bool {
+	return l != nil && slices.ContainsFunc(l.debts, func(d debt) bool { return d.account.prefix == prefix && d.size >= minDebtorDebt })
 }
 
 // GetPressure returns zero while account may write for free, and one at the highest debt.
 func (l *Ledger) GetPressure(account Account) float64 {
-	if l == nil {
+	return float64(max(l.getDebt(account)-freeDebt, 0)) / (maxDebt - freeDebt)
+}
+
+func (l *Ledger) getDebt(account Account) int {
+	if l == nil || l.findDebt(account) < 0 {
 		return 0
 	}
-	return float64(max(l.getDebt(account)-freeDebt, 0)) / (maxDebt - freeDebt)
+	return l.debts[l.findDebt(account)].size
 }
