@@ -14,7 +14,7 @@ import (
 // The resize policy. Slots per peer are counted as if every group had the depth of the one that
 // is judged. A split leaves less than 1.2, so a merge needs the loss of a third of the peers.
 const (
-	splitSlotsPerPeer = 0.6
+	SplitSlotsPerPeer = 0.6
 	mergeSlotsPerPeer = 1.8
 	// overdueSlotsPerPeer is the load below which a group that waits for its split rotates faster.
 	overdueSlotsPerPeer = 0.45
@@ -106,7 +106,7 @@ func (s *Supervisor) computePressure(g *group) ring.Resize {
 	case !s.isSigner(g):
 		// Only the signer hears how much the range holds.
 		return ring.ResizeNone
-	case canSplit && (slotsPerPeer < splitSlotsPerPeer || isOversized):
+	case canSplit && (slotsPerPeer < SplitSlotsPerPeer || isOversized):
 		return ring.ResizeSplit
 	case depth > 0 && slotsPerPeer > mergeSlotsPerPeer && (slotsPerPeer > 2*maxSlotsPerPeer || !g.exceedsFill(splitFill/4)):
 		return ring.ResizeMerge
@@ -187,7 +187,7 @@ func (s *Supervisor) hasExcessSlots(g *group, slotCounts map[identity.ID]int) bo
 		otherSlotCount += slotCounts[member.ID] - 1
 	}
 	excess := float64(otherSlotCount)/float64(g.config().Size()) - s.computeSlotsPerPeer(len(s.groups))
-	doublingCount := max(0, math.Log2(splitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
+	doublingCount := max(0, math.Log2(SplitSlotsPerPeer/s.computeSlotsPerPeer(1<<g.prefix().Length)))
 	// The mean of a small group is noisy.
 	return excess > max(0.5, 8/float64(g.config().Size()))+doublingCount/2
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"pollen.example/pollen/internal/coordinator"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"
@@ -15,7 +16,8 @@ const (
 	minBootstrapPeers     = 12
 	peersPerBootstrapPeer = 750
 	// minPeersPerWorker makes it all but certain that some peer of each machine gets a slot.
-	minPeersPerWorker = 16
+	minPeersPerWorker  = 16
+	minLargeRingGroups = 64
 	// genesisShare is the share of the peers that must register before the first groups are sampled.
 	genesisShare = 0.98
 	// workersPerEarlyLoss limits how far the allowance for lost machines lowers that share.
@@ -107,11 +109,21 @@ func (d *driver) buildNetwork() *ring.Network {
 		connectedShare *= 1 - float64(lostCount)/float64(d.shard.WorkerCount())
 	}
 	network.GenesisPeers = int(math.Ceil(genesisShare * connectedShare * float64(d.scenario.PeerCount())))
-	network.GenesisDepth = uint8(max(0, math.Round(math.Log2(float64(d.scenario.PeerCount())/float64(options.GroupSize)))))
+	network.GenesisDepth = chooseGenesisDepth(d.scenario.PeerCount(), options.GroupSize)
 	if options.GenesisDepth != nil {
 		network.GenesisDepth = uint8(*options.GenesisDepth)
 	}
 	return network
+}
+
+// chooseGenesisDepth returns the depth to which a supervisor would have grown a large ring.
+// A small ring gets about one slot for each peer, so that it has several groups.
+func chooseGenesisDepth(peerCount, groupSize int) uint8 {
+	groupCount := float64(peerCount) / float64(groupSize)
+	if groupCount >= minLargeRingGroups {
+		return uint8(math.Ceil(math.Log2(coordinator.SplitSlotsPerPeer * groupCount)))
+	}
+	return uint8(max(0, math.Round(math.Log2(groupCount))))
 }
 
 // startNetwork starts the initial processes and calls onReady when the ring is active.

@@ -65,7 +65,7 @@ type Network struct {
 type Pollen struct {
 	GroupSize       int `key:"group_size"`
 	SupervisorCount int `key:"supervisor_count"`
-	// GenesisDepth is nil for the depth that gives about one slot per peer.
+	// GenesisDepth is nil for the depth that gives 0.6 to 1.4 slots per peer.
 	GenesisDepth *int          `key:"genesis_depth"`
 	UploadLimit  int           `key:"upload_limit_bytes_s"`
 	ListInterval time.Duration `key:"list_interval_s"`
