@@ -244,3 +244,16 @@ func TestCallThatNeverLeftTheUplinkIsNoFailureOfThePeer(t *testing.T) {
 	assert.ErrorIs(t, result.err, rpc.ErrOverloaded)
 	assert.Zero(t, client.GetLink(server.Self()).FailureCount)
 }
+
+func TestCopiesDoNotCountAsUploadUtilization(t *testing.T) {
+	for class, isCounted := range map[overload.Class]bool{overload.ClassRead: true, overload.ClassBulk: false, overload.ClassLearner: false} {
+		n := newTestNetwork(t, 1)
+		source := n.addPeer(0)
+		source.SetHandler(func(request *rpc.Request) {
+			request.Admit(overload.Work{Class: class})
+			request.Reply(newPayload(50_000))
+		})
+		assert.NoError(t, n.runCall(n.addPeer(0), source.getContact(), &message.Ack{}, rpc.CallOptions{}).err)
+		assert.Equal(t, isCounted, source.GetUploadUtilization() > 0.1, "class %d", class)
+	}
+}

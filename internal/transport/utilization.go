@@ -25,7 +25,7 @@ func (m *uploadMeter) getRate(now time.Duration) float64 {
 }
 
 func (m *uploadMeter) addBytes(now time.Duration, class overload.Class, byteCount int) {
-	if class != overload.ClassBulk && class != overload.ClassHandoff {
+	if !class.IsCopy() && class != overload.ClassHandoff {
 		m.bytesPerSecond = m.getRate(now) + float64(byteCount)/utilizationWindow.Seconds()
 	}
 }
