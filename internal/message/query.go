@@ -67,6 +67,8 @@ type QueryHeader struct {
 	// Client is set by a forwarder to the sender of the original query, and is otherwise zero. The leader of a
 	// write sets Forward too, to make the receiver its helper.
 	Client identity.ID
+	// Leader is set by a helper to the sender of its share, and is otherwise zero.
+	Leader identity.ID
 	// Nonce is random for each operation. A direct query omits it, because the transport binds
 	// the reply to the request.
 	Nonce [8]byte
@@ -80,9 +82,13 @@ func (h *QueryHeader) IsForwarded() bool { return h.Client != identity.ID{} }
 
 // code codes h and the flags of the enclosing query.
 func (h *QueryHeader) code(c *wire.Codec, flags ...*bool) {
-	forwards, forwarded := h.Forward != 0, h.IsForwarded()
-	c.Flags(append([]*bool{&forwards, &forwarded}, flags...)...)
+	forwards, forwarded, hasLeader := h.Forward != 0, h.IsForwarded(), h.Leader != identity.ID{}
+	c.Flags(append([]*bool{&forwards, &forwarded, &hasLeader}, flags...)...)
 	h.Ref.Code(c)
+	if hasLeader {
+		h.Leader.Code(c)
+		c.Require(h.Leader != identity.ID{}, "query has a zero Leader")
+	}
 	if forwards {
 		wire.Uint(c, &h.Forward)
 		wire.Uint(c, &h.VoteCount)

@@ -118,19 +118,49 @@ func (v *Vote) codeStatus(c *wire.Codec) {
 	}
 }
 
-// VoteMAC authenticates a forwarded vote from the member to the client.
+// VoteMAC authenticates a forwarded vote. Its first clientMACSize bytes are for the client. If the vote passes through a
+// helper, the others let the leader verify the vote and those bytes.
 type VoteMAC [8]byte
+
+const clientMACSize = 6
 
 // Code implements wire.Value.
 func (m *VoteMAC) Code(c *wire.Codec) { c.Fixed(m[:]) }
 
-// ComputeMAC returns the truncated HMAC-SHA-256 of v under the vote key of voter and the client.
-// It covers voter, because both parties hold that key and can be members of the same group.
-func (v *Vote) ComputeMAC(voteKey [32]byte, voter identity.ID, nonce [8]byte, queryDigest ring.Hash) VoteMAC {
-	input := append(append(make([]byte, 0, 160), voteDomain...), voter[:]...)
+// ComputeMAC returns the MAC of voter for its vote on a forwarded query. deriveKey is rpc.Transport.DeriveVoteKey, and
+// isValid is false if that fails.
+func (v *Vote) ComputeMAC(deriveKey func(identity.ID) ([32]byte, bool), voter identity.ID, query Query) (mac VoteMAC, isValid bool) {
+	header, digest := query.Header(), query.Digest()
+	voteKey, isValid := deriveKey(header.Client)
+	copy(mac[:clientMACSize], v.computeHMAC(voteKey, voter, header.Nonce, digest, nil))
+	if isValid && header.Leader != (identity.ID{}) {
+		voteKey, isValid = deriveKey(header.Leader)
+		copy(mac[clientMACSize:], v.computeLeaderMAC(voteKey, voter, header, digest, mac))
+	}
+	return mac, isValid
+}
+
+// VerifyAsClient reports whether mac authenticates v, under the vote key of voter and the client.
+func (v *Vote) VerifyAsClient(voteKey [32]byte, voter identity.ID, nonce [8]byte, queryDigest ring.Hash, mac VoteMAC) bool {
+	return hmac.Equal(mac[:clientMACSize], v.computeHMAC(voteKey, voter, nonce, queryDigest, nil)[:clientMACSize])
+}
+
+// VerifyAsLeader reports whether voter has sent v and mac in answer to a helper's copy of the query with header.
+func (v *Vote) VerifyAsLeader(voteKey [32]byte, voter identity.ID, header QueryHeader, queryDigest ring.Hash, mac VoteMAC) bool {
+	return hmac.Equal(mac[clientMACSize:], v.computeLeaderMAC(voteKey, voter, header, queryDigest, mac))
+}
+
+func (v *Vote) computeLeaderMAC(voteKey [32]byte, voter identity.ID, header QueryHeader, queryDigest ring.Hash, mac VoteMAC) []byte {
+	return v.computeHMAC(voteKey, voter, header.Nonce, queryDigest, append(header.Client[:], mac[:clientMACSize]...))[:len(mac)-clientMACSize]
+}
+
+// computeHMAC returns the HMAC-SHA-256 of v and suffix. It covers voter, because both parties hold voteKey and can be
+// members of the same group.
+func (v *Vote) computeHMAC(voteKey [32]byte, voter identity.ID, nonce [8]byte, queryDigest ring.Hash, suffix []byte) []byte {
+	input := append(append(make([]byte, 0, 200), voteDomain...), voter[:]...)
 	mac := hmac.New(sha256.New, voteKey[:])
-	mac.Write(wire.Append(append(append(input, nonce[:]...), queryDigest[:]...), v))
-	return VoteMAC(mac.Sum(input[:0]))
+	mac.Write(append(wire.Append(append(append(input, nonce[:]...), queryDigest[:]...), v), suffix...))
+	return mac.Sum(input[:0])
 }
 
 // VoteReply carries the vote of its sender.

@@ -24,8 +24,9 @@ const (
 // delivery is one copy of a write that awaits its answer.
 type delivery struct {
 	slot int
-	// share holds the members to which the receiver, a helper, passes the write. reported holds those whose votes it has returned.
-	share, reported ring.Slots
+	// share holds the members to which the receiver, a helper, passes the write. reported holds those whose authentic votes it
+	// has returned, and rejected those with an invalid MAC.
+	share, reported, rejected ring.Slots
 	// sentAt is about when the copy leaves the upload queue. detourTime is what a helper needs for its share, without the commits.
 	sentAt, rtt, detourTime time.Duration
 	retryCount              int
@@ -216,7 +217,7 @@ func (c *writeCollector) handleReply(d *delivery, reply message.Message) {
 	case isBatch:
 		c.addBatch(d, batch)
 	}
-	isFinished := d.hasVoted && d.reported == d.share || d.share == 0 || voteReply == nil && !isBatch
+	isFinished := d.hasVoted && d.reported|d.rejected == d.share || d.share == 0 || voteReply == nil && !isBatch
 	if isFinished && !d.hasEnded {
 		d.hasEnded = true
 		d.cancel()
@@ -235,12 +236,19 @@ func (c *writeCollector) handleReply(d *delivery, reply message.Message) {
 
 // addBatch takes the votes that a helper has collected. It hears each member once, so a helper cannot cause unbounded work.
 func (c *writeCollector) addBatch(d *delivery, batch *message.VoteBatch) {
-	reportedBefore := d.reported
+	reportedBefore, digest := d.reported, c.write.Digest()
 	for _, set := range batch.Sets {
 		for index, slot := range slices.Collect(set.Voters.All()) {
-			if d.share.Has(slot) {
+			if !(d.share &^ d.reported &^ d.rejected).Has(slot) {
+				continue
+			}
+			voter := c.config.Members[slot].ID
+			voteKey, hasKey := c.forwarder.transport.DeriveVoteKey(voter)
+			if hasKey && set.VerifyAsLeader(voteKey, voter, c.write.QueryHeader, digest, set.MACs[index]) {
 				d.reported = d.reported.With(slot)
 				c.addVote(slot, set.Vote, set.MACs[index])
+			} else {
+				d.rejected = d.rejected.With(slot)
 			}
 		}
 	}
@@ -249,13 +257,16 @@ func (c *writeCollector) addBatch(d *delivery, batch *message.VoteBatch) {
 	}
 }
 
-// reassignFailedShares rates each helper that has reported or is overdue. The share of one that has reported hardly any
-// votes has probably not received the write.
+// reassignFailedShares rates each helper that has reported or is overdue. The share of one that has failed has probably
+// not received the write.
 func (c *writeCollector) reassignFailedShares() {
 	now, commitTime := c.forwarder.env.Now(), c.estimateCommitTime()
 	for _, d := range c.deliveries {
-		hasDelivered := 4*d.reported.Count() > d.share.Count()
-		if d.share == 0 || d.isRated || !hasDelivered && !d.hasEnded && now < c.getReassignmentTime(d, commitTime) {
+		if d.share == 0 || d.isRated {
+			continue
+		}
+		hasDelivered := c.hasDelivered(d)
+		if !hasDelivered && !d.hasEnded && now < c.getReassignmentTime(d, commitTime) {
 			continue
 		}
 		c.rateHelper(d, hasDelivered)
@@ -263,6 +274,18 @@ func (c *writeCollector) reassignFailedShares() {
 			c.reassign(d.share.With(d.slot))
 		}
 	}
+}
+
+// hasDelivered reports whether the helper of d has returned the votes of most running members of its share. A faulty one
+// could otherwise keep the leader short of a quorum, and its rank.
+func (c *writeCollector) hasDelivered(d *delivery) bool {
+	missingCount := 0
+	for slot := range (d.share &^ d.reported).All() {
+		if c.forwarder.computeSilencePenalty(c.config.Members[slot].ID) == 0 {
+			missingCount++
+		}
+	}
+	return 4*d.reported.Count() > d.share.Count() && 4*missingCount <= d.share.Count()
 }
 
 // getReassignmentTime waits longer if the helper shows progress, or the client needs no more votes. The helper's upload

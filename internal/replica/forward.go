@@ -74,6 +74,9 @@ func (v *Replica) forwardWrite(request *rpc.Request, write *message.Write) {
 		return
 	}
 	header := message.QueryHeader{Ref: write.Ref, Client: cmp.Or(write.Client, request.From), Nonce: write.Nonce}
+	if write.IsForwarded() {
+		header.Leader = request.From
+	}
 	c := &writeCollector{
 		forwarder: v.forwarder, request: request, source: ratelimit.GetSource(request.Address), config: config,
 		write: write.CopyWithHeader(header).(*message.Write), size: estimateCopySize(write), slots: write.Forward & config.AllSlots(),

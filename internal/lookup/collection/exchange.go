@@ -2,7 +2,6 @@ package collection
 
 import (
 	"cmp"
-	"crypto/subtle"
 	"errors"
 	"slices"
 	"time"
@@ -244,8 +243,7 @@ func (x *exchange) verifyVotes() {
 
 func (c *Call) isAuthentic(voter identity.ID, forwarded forwardedVote) bool {
 	voteKey, hasKey := c.collector.transport.DeriveVoteKey(voter)
-	expected := forwarded.vote.ComputeMAC(voteKey, voter, c.nonce, c.digest)
-	return hasKey && subtle.ConstantTimeCompare(expected[:], forwarded.mac[:]) == 1
+	return hasKey && forwarded.vote.VerifyAsClient(voteKey, voter, c.nonce, c.digest, forwarded.mac)
 }
 
 // rateForwarder tells the ranker, once, whether the receiver has delivered most of the requested votes.

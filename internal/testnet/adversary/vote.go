@@ -27,8 +27,7 @@ func init() {
 func (c *Colluder) castVote(request *rpc.Request, query message.Query, vote message.Vote, attachment *record.Record) bool {
 	voteReply := message.VoteReply{Vote: vote}
 	if header := query.Header(); header.IsForwarded() {
-		voteKey, _ := c.transport.DeriveVoteKey(header.Client)
-		mac := vote.ComputeMAC(voteKey, c.key.ID(), header.Nonce, query.Digest())
+		mac, _ := vote.ComputeMAC(c.transport.DeriveVoteKey, c.key.ID(), query)
 		voteReply.MAC = &mac
 	}
 	request.Reply(message.PackVoteReply(voteReply, attachment))
@@ -132,7 +131,7 @@ func forgeVote(c *Colluder, request *rpc.Request, reply message.Message) bool {
 		version := record.Version{Sequence: voteReply.Version.Sequence + 1}
 		return c.castVote(request, query, message.Vote{Status: message.VoteVersion, Ref: query.Ref, Version: version}, nil)
 	case *message.Write:
-		refusals := []message.VoteStatus{message.VoteSaved, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid, message.VoteJointSaved}
+		refusals := []message.VoteStatus{message.VoteSaved, message.VoteNeedsWork, message.VoteFull, message.VoteInvalid, message.VoteJointSaved, message.VoteMissing}
 		vote := message.Vote{Status: pickRandom(c, refusals), Ref: query.Ref}
 		if vote.Status == message.VoteNeedsWork {
 			vote.WorkBits = message.MaxWorkBits

@@ -30,8 +30,8 @@ func Corrupt(members []*Peer, lie func(message.Query) (message.Vote, *record.Rec
 			vote, attachment := lie(query)
 			voteReply := message.VoteReply{Vote: vote}
 			if header := query.Header(); header.IsForwarded() {
-				voteKey, _ := p.Endpoint.DeriveVoteKey(header.Client)
-				voteReply.MAC = new(vote.ComputeMAC(voteKey, p.Endpoint.Self(), header.Nonce, query.Digest()))
+				mac, _ := vote.ComputeMAC(p.Endpoint.DeriveVoteKey, p.Endpoint.Self(), query)
+				voteReply.MAC = &mac
 			}
 			request.Reply(message.PackVoteReply(voteReply, attachment))
 			return true
