@@ -10,8 +10,8 @@ A model that wrote none of this code read it, and staged each weak step. It foun
 | Reads fill a monitor's table of 4,096 | Four outside identities, with 3,000 datagrams a second for each monitor, failed 12 of 24 lookups | Fixed in 2fe8fe06, and retested |
 | A client asks a leader for one vote, and then sends the same read through an entry | The entry accuses the honest leader | The same |
 | Two reads with the same 4-byte ID (2^16 hashes), and a disclosure | The same, for 30 minutes | The same |
-| A client names a share by an unknown `Ref`, behind a promise, or for a record that the monitor holds | After 10 minutes, only 8 to 10 of 16 members store the honest monitor's writes without work | Reported |
-| A near referrer names its own hosts, which claim a hold of 600 ms | The lookup takes 1.72 s instead of 0.2 s, in 128 groups. Seven other lies cost at most 140 ms | Reported |
+| A client names a share by an unknown `Ref`, behind a promise, or for a record that the monitor holds | After 10 minutes, only 8 to 10 of 16 members store the honest monitor's writes without work | Fixed, and retested at 07861471 |
+| A near referrer names its own hosts, which claim a hold of 600 ms | The lookup takes 1.72 s instead of 0.2 s, in 128 groups. Seven other lies cost at most 140 ms | 0.52 s since 52b18d0c |
 
 Reported from reading alone: a key without a quorum delays its whole pooled round, and a collision of the 2-byte checksum lets a client exclude honest voters.
 
@@ -24,7 +24,7 @@ A leader could not verify MACs, so it counted invented votes and rated their hel
 | Random helpers | Not built. It slows honest writes, and the omitted members still put honest senders into debt |
 | The leader repeats one copy, and compares the MACs | Not built. It leads about one write a minute, so it would learn too slowly |
 | The client reports invalid MACs | Not built. Any client could frame a helper |
-| **Two bytes of each MAC are for the leader** | A forged vote becomes a withheld one. They cover the client's six bytes, so a helper cannot alter those. A helper's copies grow by the leader's ID |
+| **Two bytes of each MAC are for the leader** | A forged vote becomes a withheld one. They cover the client's six bytes, so a helper cannot alter those. A guess at the client's part now passes with 2^-48 instead of 2^-64. A helper's copies grow by the leader's ID |
 
 A helper also kept its rank by delivering just over a quarter of its share. It now needs three quarters of the running members.
 
@@ -51,7 +51,7 @@ The first experiment showed no effect of four forgers. Its leaders had measured 
 **Real processes:** 100 peers in four groups of 64, over half of them behind firewalls, on three shared cores and tmpfs. Three devices read and wrote 200 unevenly used names for 240 s.
 Up to 25 peers were killed or paused at once, six restarted with old or empty disks, and devices were paused. The tester's checker tested P2 to P4 and P7, and rejected three corrupted records.
 
-| | 3af1a0c8 | With the fixes |
+| | 3af1a0c8 | With the fixes of reads and helpers |
 |---|--:|--:|
 | Answers, single and in batches; unavailable | 11,130; 27 | 10,575; 24 |
 | Saved puts; failed | 734; 2 | 740; 4 |
@@ -65,7 +65,7 @@ Other tests saturated the cores during both runs. One range of the second was re
 
 | Tests | Verdict |
 |---|---|
-| `TestForwarderCannotReplayOrAlterVotes`, `TestReadSurvivesInvalidMACsOfNearestMembers`, `TestClaimsOfForwardersCostNoMoreThanSilence`, `TestFalseReferralsDoNotOutrankHonestOnes`, `TestReadSurvivesFalseReferrals`, `TestFormerMembersCannotFeedRetiredRoutes`, `TestWalkFetchesOnlyTheLastRoute`, `TestGetNeverSharesEarlyVotesThatPrecedeIt` | As strict. None has a false entry that answers |
+| `TestForwarderCannotReplayOrAlterVotes`, `TestReadSurvivesInvalidMACsOfNearestMembers`, `TestClaimsOfForwardersCostNoMoreThanSilence`, `TestFalseReferralsDoNotOutrankHonestOnes`, `TestReadSurvivesFalseReferrals`, `TestFormerMembersCannotFeedRetiredRoutes`, `TestWalkFetchesOnlyTheLastRoute`, `TestGetNeverSharesEarlyVotesThatPrecedeIt` | As strict. None had a false entry that answers, so `TestFalseEntriesThatAnswerCostBoundedTime` is new |
 | `TestWriteReplacesBusyForwardersWithinItsFirstRound`, `TestOverloadedClientKeepsItsGoodput`, `TestRefusedClientHoldsItsReadsBackAndThenFinishesThem`, `TestFloodOfValueRequests*`, `TestForwardingIsLimitedPerSource`, `TestMeasureRateReportsEachKindOfLookup`, the replacement of the test of fingers, and the two tests of hints | As strict or stricter |
 | `TestLeaderAvoidsMembersWhoseVotesAreOfNoUse` | As strict for the invented versions and tags that it stages. It bounds the sum of the queries, and the old test each member's |
 | `TestDelegatedReadAsksLittleMoreThanQuorum` | 20 datagrams looser by design, with the same bound on the members |

@@ -77,4 +77,4 @@ A failed read alone no longer holds a blob back: `TestBlobWithALifetimeAsksAnoth
 
 - A leader on a slow uplink does not know that until it is busy, and then causes most of the slow record rounds.
 - Leaders rank members and helpers from writes alone, about one a minute. The ranking of the shared reads would be better.
-- A leader cannot verify MACs, so a helper can forge its share. The writer then needs a second leader. No tactic aims at helpers yet.
+- A helper can omit a quarter of its share unnoticed. It [can no longer forge votes](attacks-on-rounds.md#forged-shares).

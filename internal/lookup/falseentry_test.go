@@ -57,7 +57,7 @@ func TestFalseEntriesThatAnswerCostBoundedTime(t *testing.T) {
 				require.Equal(t, lookup.GetResult{Record: saved}, c.Get(reader, saved.Key()))
 				latencies = append(latencies, c.Now()-startedAt)
 			}
-			t.Log(name, latencies, static.CountSent(groups[home^1][3:], "referral"))
+			require.NotZero(t, static.CountSent(groups[home^1][3:], "referral"))
 			require.Less(t, slices.Max(latencies), time.Second)
 		})
 	}
