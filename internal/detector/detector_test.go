@@ -95,10 +95,35 @@ func TestNoticeOfAMassFailureCostsOneProbeForEachVictim(t *testing.T) {
 	const failed ring.Slots = 0x1111_1111_1111_1111
 	m := startMember(t)
 	m.setReplyDelay(failed, noReply)
-	m.watcher.HandleNotice(failed)
+	m.watcher.HandleNotice(1, failed)
 	require.Equal(t, failed, m.collectSuspects(probeTimeout*3/2))
 	require.LessOrEqual(t, m.pingCount, failed.Count()+4)
 	require.Zero(t, m.noticeCount)
+}
+
+func TestNoticeOfAQuorumLossStartsAllProbesAtOnce(t *testing.T) {
+	const failed ring.Slots = 1<<22 - 1
+	m := startMember(t)
+	m.setReplyDelay(failed, noReply)
+	m.watcher.HandleNotice(30, failed)
+	require.Equal(t, failed, m.collectSuspects(probeTimeout+time.Second))
+}
+
+func TestNoticeOfAClientIsPassedOnOnlyIfASampleConfirmsIt(t *testing.T) {
+	const missing ring.Slots = 1<<22 - 1
+	m := startMember(t)
+	for range 600 {
+		m.watcher.HandleClientNotice(missing)
+		m.RunFor(100 * time.Millisecond)
+	}
+	require.Zero(t, m.noticeCount)
+	require.LessOrEqual(t, m.pingCount, 60, "one probe a second")
+
+	m.RunFor(probeTimeout)
+	m.setReplyDelay(missing, noReply)
+	m.watcher.HandleClientNotice(missing)
+	m.RunFor(1500 * time.Millisecond)
+	require.Equal(t, ring.MaxGroupSize-missing.Count()-1, m.noticeCount)
 }
 
 func TestFailureOfAllMonitorsIsFoundFromOneFailedCall(t *testing.T) {
@@ -115,7 +140,7 @@ func TestFalseClaimsAndLateAnswersCauseFewProbes(t *testing.T) {
 	m.accused = m.config.AllSlots()
 	m.setReplyDelay(1<<m.config.FaultLimit()-1, probeTimeout/2)
 	for range heartbeatCount * heartbeat / time.Second {
-		m.watcher.HandleNotice(m.config.AllSlots())
+		m.watcher.HandleNotice(1, m.config.AllSlots())
 		require.Zero(t, m.collectSuspects(time.Second))
 	}
 	require.Less(t, m.pingCount, heartbeatCount*ring.MaxGroupSize/4)

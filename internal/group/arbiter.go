@@ -16,7 +16,7 @@ func (m *membership) newArbiter() *recovery.Arbiter {
 	return recovery.NewArbiter(recovery.ArbiterOptions{
 		Env: m.env, Transport: m.transport, Network: m.network, Router: m.router, Config: m.config, Slot: m.slot,
 		RequestLifetime: m.timing.stall, SampleInterval: m.timing.tick,
-		PickSlot: m.pickSlot, OnChange: func() { m.scheduleTick(m.timing.debounce) },
+		PickSlot: m.pickSlot, OnChange: func() { m.scheduleTick(m.timing.debounce / 5) },
 	})
 }
 

@@ -36,6 +36,9 @@ func (m *membership) reviewOutage() {
 	if suspects.Count() > faultLimit && !m.pausesCopies {
 		// A recovery serves with partial votes, so the wait only shows whether the copies overload the processor.
 		timeout = min(timeout, m.timing.heartbeat*3/4)
+		if !m.isNetworkWideOutage() && m.transport.GetRetryDelay() == 0 {
+			timeout = 0
+		}
 	}
 	silent := m.detector.ListSimultaneouslySilent(m.config, timeout) &^ m.listStartedEvictions()
 	isOutage := m.awaited&silent != 0 || silent.Count() > (faultLimit+1)/3 && 3*silent.Count() > 2*suspects.Count()
@@ -47,6 +50,12 @@ func (m *membership) reviewOutage() {
 		maps.DeleteFunc(m.candidates.states, func(_ uint16, state *candidateState) bool { return state.failed })
 	}
 	m.awaited, m.pausesCopies = silent, silent != 0 && (m.pausesCopies || m.transport.GetRetryDelay() > 0)
+}
+
+// isNetworkWideOutage reports whether many of the invited candidates, which are a sample of all peers, are silent too.
+// Many groups then copy at once.
+func (m *membership) isNetworkWideOutage() bool {
+	return 5*len(m.listCandidates(m.isOverdue)) > len(m.candidates.states)
 }
 
 // listDeferredSuspects returns the members that have recently fallen silent together, while most of the slack is left.

@@ -109,7 +109,7 @@ func (m *membership) publishReport() {
 	now := m.env.Now()
 	if m.stall != nil && !m.hasReportedStall {
 		// A recovery waits for this report, and the failures before it have used up the burst.
-		m.hasReportedStall, m.reportBucket = true, 0
+		m.hasReportedStall, m.reportBucket, m.reportedAt = true, 0, 0
 	}
 	if wait := m.reportBucket.GetBacklog(now) - reportBurst*m.timing.tick; wait > 0 {
 		m.scheduleTick(wait)

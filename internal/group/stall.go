@@ -68,7 +68,7 @@ func (m *membership) detectStall() bool {
 	case m.awaitsMerge():
 		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
 		return isOverdue(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
-	case hasLasted(m.quorumLostAt, m.timing.tick):
+	case hasLasted(m.quorumLostAt, m.timing.tick) || m.quorumLostAt != 0 && m.hasConfirmedQuorumLoss():
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
 		return isOverdue(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
@@ -80,6 +80,16 @@ func (m *membership) detectStall() bool {
 	default:
 		return isOverdue(m.dueSince, m.timing.stall)
 	}
+}
+
+// hasConfirmedQuorumLoss reports whether more than FaultLimit members are still silent a while after their probes have timed out,
+// so that no pause as short as a probe explains it.
+func (m *membership) hasConfirmedQuorumLoss() bool {
+	minAge := overload.ExtendTimeout(m.transport, m.timing.overdue/2, overload.Fallback)
+	if remaining := m.isolatedAt + minAge - m.env.Now(); m.isolatedAt != 0 && remaining > 0 {
+		m.scheduleTick(remaining)
+	}
+	return m.detector.ListOldSuspects(m.config, minAge).Count() > m.config.FaultLimit()
 }
 
 // lacksSources reports whether the member, which holds the range, is not yet ready in its successor.

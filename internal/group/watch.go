@@ -73,7 +73,13 @@ func (m *membership) listCorrelatedFailures() ring.Slots {
 }
 
 func (g *Manager) handleFailureNotice(request *rpc.Request, notice *message.FailureNotice) {
-	if m := g.findMembership(notice.Tag); m != nil && m.config.FindSlot(request.From) >= 0 {
-		m.watcher.HandleNotice(notice.Overdue)
+	m := g.findMembership(notice.Tag)
+	if m == nil {
+		return
+	}
+	if slot := m.config.FindSlot(request.From); slot >= 0 {
+		m.watcher.HandleNotice(slot, notice.Overdue)
+	} else if m.isActive() && !m.isReplaced() {
+		m.watcher.HandleClientNotice(notice.Overdue)
 	}
 }

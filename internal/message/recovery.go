@@ -21,7 +21,7 @@ func init() {
 	register[OrdererOffer](94, "orderer_offer", PriorityMembership)
 }
 
-// FailureNotice tells the other members of a configuration, one-way, that many may have failed at once.
+// FailureNotice tells members of a configuration, one-way, that many others may have failed at once. A member or a client sends it.
 type FailureNotice struct {
 	Tag     Tag
 	Overdue ring.Slots

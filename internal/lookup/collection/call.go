@@ -272,6 +272,7 @@ func (c *Call) noteFailure() {
 }
 
 func (c *Call) startBackoff() {
+	c.reportMissingMembers()
 	// Loss explains a few missing votes. If members are dead, most rounds on a lossy link lack one.
 	t := c.target
 	usefulCount := c.operation.ListUseful(t).Count()

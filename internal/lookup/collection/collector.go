@@ -68,6 +68,8 @@ func (c *Collector) NewRead(operation Operation, key keyspace.Key, deadline time
 type rangeLimits struct {
 	// failedAt is when a read last ended a round without a quorum, or zero.
 	failedAt time.Duration
+	// noticeSentAt limits reportMissingMembers.
+	noticeSentAt time.Duration
 }
 
 func (c *Collector) openRange(route *routing.Route) *rangeLimits {
