@@ -45,10 +45,21 @@ func (d *FileDisk) readEvidence() (Evidence, error) {
 		IsBackdated:   header.changedAt.Sub(header.modifiedAt) > maxTimestampSkew,
 		IsWrittenOnce: header.modifiedAt.Sub(header.createdAt) < maxCopyDuration,
 	}
-	if !marker.createdAt.IsZero() {
+	if marker.createdAt.IsZero() {
+		evidence.Fingerprints.Marker = d.readHandleFingerprint()
+	} else {
 		evidence.Fingerprints.Marker = fmt.Sprintf("%d %d %d", marker.inode, marker.createdAt.UnixNano(), header.createdAt.UnixNano())
 	}
 	return evidence, errors.Join(lockErr, markerErr, headerErr)
+}
+
+// readHandleFingerprint returns the handles of the marker and the header, which stand in for their birth times, or "".
+func (d *FileDisk) readHandleFingerprint() string {
+	marker, header := readFileHandle(d.marker.getPath()), readFileHandle(d.header.Name())
+	if marker == "" || header == "" {
+		return ""
+	}
+	return handleFingerprintPrefix + marker + " " + header
 }
 
 // trackedFile is an open file that can tell whether another program has removed its contents.

@@ -1,16 +1,20 @@
 package store
 
+import "strings"
+
 const (
 	// markerStateName and fingerprintStateName hold the Fingerprints of the disk on which the log is the original.
 	markerStateName      = "store/marker"
 	fingerprintStateName = "store/fingerprint"
 	// restoredFingerprint matches no disk.
 	restoredFingerprint = "restored"
+	// handleFingerprintPrefix starts a Fingerprints.Marker that consists of file handles.
+	handleFingerprintPrefix = "handles "
 )
 
 // Fingerprints are equal in every Load of the same files, and differ for a copy of them.
 type Fingerprints struct {
-	// Marker is empty if the file system records no birth times.
+	// Marker is empty if the file system has neither birth times nor file handles.
 	Marker string
 	// Files also changes with the owner or the mode.
 	Files string
@@ -56,10 +60,12 @@ func (s *Store) writeFingerprints(fingerprints Fingerprints) {
 func (s *Store) detectRestore(evidence Evidence, syncedOffset int64) bool {
 	marker, files := s.State(markerStateName), s.State(fingerprintStateName)
 	isMarkerCurrent := evidence.MarkerOffset == syncedOffset || s.lastCommit == [2]int64{evidence.MarkerOffset, syncedOffset}
+	// A new kernel may begin to report birth times.
+	isSameKind := strings.HasPrefix(string(marker), handleFingerprintPrefix) == strings.HasPrefix(evidence.Fingerprints.Marker, handleFingerprintPrefix)
 	switch {
 	case evidence.MarkerOffset > syncedOffset, string(files) == restoredFingerprint:
 		return true
-	case isMarkerCurrent && marker != nil && evidence.Fingerprints.Marker != "":
+	case isMarkerCurrent && isSameKind && marker != nil && evidence.Fingerprints.Marker != "":
 		return string(marker) != evidence.Fingerprints.Marker
 	case files != nil:
 		return evidence.IsBackdated || string(files) != evidence.Fingerprints.Files
