@@ -11,5 +11,4 @@ voters includes an honest member that has acknowledged each. `spec/partial.pml` 
 
 **Cost.** Newcomers answer comparisons while they copy. Those of 770dcd6 refuse.
 
-**Open.** A restarted newcomer may have lost acknowledgements, and gives no partial votes. Finding those again takes a merge from a quorum, which is the copy itself. If over f newcomers restart, lookups stop
-(`TestKnownBugRestartedNewcomersOfARecoveryStopLookups`). No fix was tried.
+**Restarted newcomers** now [keep their partial votes](fast-recovery.md#related-known-issues).

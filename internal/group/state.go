@@ -27,9 +27,11 @@ const (
 
 // savedMembership is the durable part of a membership.
 type savedMembership struct {
-	own               *message.Description
-	activation        []*ring.Certificate
-	ready, retired    bool
+	own            *message.Description
+	activation     []*ring.Certificate
+	ready, retired bool
+	// keepsPartialVote is set for a member of a recovery that has not taken over yet. Lookups may need its votes.
+	keepsPartialVote  bool
 	successors        []*message.Description
 	ordered, promised *message.Description
 	agreement         agreement.State
@@ -40,7 +42,7 @@ type savedMembership struct {
 func (s *savedMembership) Code(c *wire.Codec) {
 	wire.Ref(c, &s.own)
 	wire.SliceFunc(c, &s.activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])
-	c.Flags(&s.ready, &s.retired)
+	c.Flags(&s.ready, &s.retired, &s.keepsPartialVote)
 	wire.SliceFunc(c, &s.successors, maxSuccessors, wire.Ref[message.Description])
 	wire.Optional(c, &s.ordered)
 	wire.Optional(c, &s.promised)
@@ -72,6 +74,7 @@ func (m *membership) buildSaved() *savedMembership {
 		retired:   m.state.Has(lifecycle.Retired),
 		agreement: m.agreement.GetState(), recoveryPlans: m.recoveryPlans,
 	}
+	saved.keepsPartialVote = m.config.Origin == ring.OriginRecovery && m.state.Has(lifecycle.Joined) && !saved.ready
 	for _, successor := range m.successors {
 		saved.successors = append(saved.successors, successor.describe())
 	}
@@ -121,6 +124,9 @@ func (g *Manager) restoreMembership(saved *savedMembership) {
 	m := g.addMembership(g.internDescription(saved.own))
 	if saved.ready {
 		m.state.Add(lifecycle.TookOver)
+	}
+	if saved.keepsPartialVote {
+		m.state.Add(lifecycle.Joined)
 	}
 	if saved.activation != nil {
 		m.markActive(saved.activation)

@@ -75,7 +75,7 @@ func TestAdjacentRangesAreRecoveredBeforeAnyCopyEnds(t *testing.T) {
 
 // giveEarlyOrder returns two ranges of which the second has ordered the recovery of the first during its own copies.
 func giveEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Config) {
-	n, stalled = stallAdjacentRanges(t, 2, time.Minute)
+	n, stalled = stallAdjacentRanges(t, 2, 45*time.Second)
 	n.WaitUntil(90*time.Second, func() bool { return n.findRecovery(stalled[0]) != nil })
 	recovered = []*ring.Config{n.findRecovery(stalled[0]), n.findRecovery(stalled[1])}
 	require.False(t, n.isActive(recovered[1]))

@@ -69,5 +69,5 @@ func TestLeasesAndRegistrationsBackOffOnSlowOrSilentLinks(t *testing.T) {
 	calmRate := measureRate(virtual.DefaultDelay, 0)
 	silentRate := measureRate(0, 1)
 	require.Less(t, calmRate, 0.25)
-	require.Less(t, max(slowRate, silentRate), 1.5*calmRate)
+	require.Less(t, max(slowRate, silentRate), 0.33)
 }

@@ -74,6 +74,8 @@ func TestOldDisksCatchUpBeforeTheyVote(t *testing.T) {
 	restored := n.Peers[:2]
 	snapshots := []store.Snapshot{restored[0].Disk.Snapshot(), restored[1].Disk.Snapshot()}
 	n.WriteAll()
+	// It would recover the group from four members.
+	n.SupervisorHost.Kill()
 	cluster.CrashPeers(n.Peers[:5])
 	for index, snapshot := range snapshots {
 		restored[index].Disk.Restore(snapshot)

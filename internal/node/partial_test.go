@@ -60,11 +60,11 @@ func TestNextRecoveryKeepsPartiallyAcknowledgedWrites(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-func TestRestartedNewcomerGivesNoPartialVote(t *testing.T) {
+func TestRestoredNewcomerGivesNoPartialVote(t *testing.T) {
 	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	restarted := newcomers[:2]
-	restoreFiles := backUpPeers(restarted[:1])
+	restoreFiles := backUpPeers(restarted)
 	n.WriteAll()
 	cluster.CrashPeers(restarted)
 	restoreFiles()
@@ -98,14 +98,16 @@ func TestRestartedSurvivorsCatchUpFromPartialVoters(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-// A restarted newcomer may have lost acknowledgements, and gets them back only with its copy.
-func TestKnownBugRestartedNewcomersOfARecoveryStopLookups(t *testing.T) {
+func TestRestartedNewcomersOfARecoveryKeepTheirPartialVotes(t *testing.T) {
 	slowtest.Skip(t)
 	n, newcomers := recoverWithoutCopies(t)
 	n.delayCopies(newcomers, 2*time.Minute)
+	n.WriteAll()
 	cluster.CrashPeers(newcomers)
 	n.RestartPeers(newcomers)
-	expectSlowRead(t, n.measureRead(n.Client, 10*time.Minute), 45*time.Second)
+	require.Less(t, n.measureRead(n.Client, 10*time.Minute), promisedLatency)
+	n.RequireAllSaved()
+	require.True(t, slices.ContainsFunc(newcomers, (*testPeer).VotesPartially))
 }
 
 // Five survivors and seven newcomers keep running, which ends the wait of the restarted members.

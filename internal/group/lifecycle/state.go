@@ -8,7 +8,8 @@ type State uint16
 
 // The events. Each is also the State that holds only itself.
 const (
-	// Joined means that no earlier process of the peer can have voted in the configuration.
+	// Joined means that the store holds all that the peer has acknowledged in the configuration. In a recovery it is
+	// durable until TookOver, so a disk image from the time of the copy counts as a faulty member.
 	Joined State = 1 << iota
 	// TookOver means that the store has once held every write of the predecessors. It is durable.
 	TookOver

@@ -20,14 +20,16 @@ const (
 func (c *Call) reportMissingMembers() {
 	e, transport, config := c.collector.env, c.collector.transport, c.target.Config()
 	missing, voted := c.target.listUnanswered(), c.target.Voted()
-	if missing.Count() <= config.FaultLimit() || voted.Count() <= config.FaultLimit() {
+	// A write also lacks votes during each handoff.
+	if c.policy.isBroadcast || missing.Count() <= config.FaultLimit() || voted.Count() <= config.FaultLimit() {
 		return
 	}
 	if !env.TryStartInterval(e, &c.collector.openRange(c.target.Route).noticeSentAt, noticeInterval) {
 		return
 	}
 	notice, sentCount := &message.FailureNotice{Tag: message.NewTag(config.Hash()), Overdue: missing}, 0
-	for _, slot := range e.Random().Perm(config.Size()) {
+	for offset := range config.Size() {
+		slot := (int(c.nonce[0]) + offset) % config.Size()
 		if sentCount < noticeReceiverCount && voted.Has(slot) && env.IsRecent(transport.GetLink(config.Members[slot].ID).LastReceived, e.Now(), maxLinkAge) {
 			transport.Send(config.Contact(slot), notice)
 			sentCount++

@@ -1,0 +1,34 @@
+# Lookups return within 15 s of the loss of a quorum
+
+**Problem.** When 22 to 31 members died at once, lookups stopped for 28 s, and for 15 s more in a range of over 3.5 MB.
+
+| Step | Before | Now | Change |
+|---|--:|--:|---|
+| All survivors probe | 14 s | 2 s | A client that lacks over f votes tells three members. They probe five of the missing, and pass the notice on. A notice of over f failures starts all probes at once |
+| Their probes time out | 5 s | 5 s | None |
+| The wait for a short pause to end | 5 s | 0.6 s | It counts from the member's own suspicions, not from the reports |
+| The wait for returning members | Up to 15 s | None | It stays if the processor is busy, or a fifth of the candidates are silent too |
+| Order, promises and takeover | 5 s | 5 s | Less pacing of the first stall report and of the requests for the order |
+
+**Result.** Simulated: 400 peers, two groups of 64, production timing, round trips with a median of 80 ms, 1% loss, two lookups a second; 22, 26 or 31 crashes with eight seeds each.
+Lookups returned after 12.2 to 16.2 s, with a median of 12.9 s. **Five of the 24 runs missed 15 s.** In the slow runs that we traced, the arbiter took about 2 s longer to decide, or the last of 33 survivors was late.
+
+**Limits.**
+
+- Survivors that withhold their records add the 5 s for which a takeover waits for them.
+- In a storm, dead candidates, a weak arbiter and the wait for returning members add their times as before. That wait protects [machines with many peers](one-core-machines.md).
+- While lookups run, a pause of 22 members can start a recovery if it lasts about 8 s. A colluder that knows when a pause begins lowers that to 5.6 s.
+
+**Cost of false notices.** Clients can cause one probe a second at a member. Each colluder can make every member probe all others once in an epoch.
+
+**A wrong turn.** A member that probed only the dead got no answer at all, took that for its own overload, and reported 18 s late. It now probes three running members too.
+
+## Related known issues
+
+| Issue | Decision |
+|---|---|
+| Newcomers restart during their copies | Fixed: they keep their partial votes. To `spec/partial.pml`, a restart that loses nothing is no step, and a disk image is a faulty member |
+| `chown -R` without birth times | Fixed on Linux for ext4, XFS, Btrfs, F2FS and tmpfs, by file handles. Other handles may change with each mount |
+| Few slow disks beside dead members | Not changed. If a successful read probe postponed the recovery, colluders that answer only that probe would stop lookups for as long |
+| A restored peer waits out its probation | Not changed. We ended the probation while one group holds all peers, without effect: the dead members still count as registered |
+| A majority needs a bridging member | Not tried. Signing a plan that 32 others have signed helps only if exactly one member bridges |
