@@ -52,3 +52,11 @@ The price is that a fenced member needs three round trips in place of one for th
 
 A supervisor's health shows whether members would vote, not what a client gets. `pollen probe` uses two clients, because one would answer from the version that it has written. The monitoring port has no token, since Prometheus
 needed a new copy of that after every restore. It runs one handler at a time, at most ten a second for each path.
+
+## Three million peers
+
+We ran `pollen-testnet registration --peers 3000000 --supervisors 10 --shards 18` for 13 minutes on one machine with 32 cores. It was too small: the emulated peers fell up to 478 s behind,
+so they missed probes, and the supervisors reported outages. No group had a list yet at the end. **The target is therefore not shown.**
+
+At the end 97.8% of the peers were registered, 551,000 to 590,000 with each supervisor, and each used 4.7 to 5.7 GB. That exceeds the 3.8 GB of a lone supervisor with as many, which holds
+8,192 groups instead of 32,768. Their 0.9 cores and 3 MB/s are only lower bounds.

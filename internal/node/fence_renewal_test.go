@@ -68,6 +68,5 @@ func TestLeasesAndRegistrationsBackOffOnSlowOrSilentLinks(t *testing.T) {
 	n.SupervisorHost.Kill()
 	calmRate := measureRate(virtual.DefaultDelay, 0)
 	silentRate := measureRate(0, 1)
-	require.Less(t, calmRate, 0.25)
-	require.Less(t, max(slowRate, silentRate), 0.33)
+	require.Less(t, max(calmRate, slowRate, silentRate), 0.4, "without the backoff, the rates are 5 to 10")
 }

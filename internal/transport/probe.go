@@ -39,7 +39,7 @@ type probeState struct {
 	// candidate is the latest reachable peer that has answered a call, and replaces the next reference.
 	candidate  reference
 	replacedAt time.Duration
-	excluded   identity.ID
+	isExcluded func(identity.ID) bool
 	roundCount int
 	// losses has one bit for each of the latest pings.
 	losses uint8

@@ -43,7 +43,7 @@ func (r *reference) addSample(rtt, jitter time.Duration) (isTimely bool) {
 
 // offerReference records that the peer at a published address has answered after rtt.
 func (p *probeState) offerReference(now time.Duration, contact ring.Contact, rtt, minRTT time.Duration) {
-	if contact.ID == p.excluded || slices.ContainsFunc(p.references, func(r *reference) bool { return r.contact.ID == contact.ID }) {
+	if p.isExcluded != nil && p.isExcluded(contact.ID) || slices.ContainsFunc(p.references, func(r *reference) bool { return r.contact.ID == contact.ID }) {
 		return
 	}
 	// The base includes only the delay that all other references have accepted as constant.
