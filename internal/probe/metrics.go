@@ -41,7 +41,9 @@ func (r Result) listMeasurements() map[string]Measurement {
 }
 
 // HasFailed reports whether either operation has an outcome other than OutcomeOK.
-func (r Result) HasFailed() bool { return r.Write.Outcome != OutcomeOK || r.Lookup.Outcome != OutcomeOK }
+func (r Result) HasFailed() bool {
+	return r.Write.Outcome != OutcomeOK || r.Lookup.Outcome != OutcomeOK
+}
 
 // AddResult records result, which replaces those of the ranges that it overlaps.
 func (m *Metrics) AddResult(result Result) {
