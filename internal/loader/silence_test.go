@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/loader"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 var discardRequest = loader.Request{Prefixes: wholeRing, MembersGone: true, DiscardRecords: true}
@@ -20,11 +21,19 @@ func (o *operator) cutUplink(peers []*cluster.Peer) {
 	o.DropPackets(func(from, to netip.AddrPort) bool { return isRemote[from] != isRemote[to] })
 }
 
-// blockLoader separates peers from the loader alone.
+// blockLoader separates peers from the loader alone. A relay forwards at the arrival of a datagram, so the time identifies its copy.
 func (o *operator) blockLoader(peers []*cluster.Peer) {
 	isBlocked, address := cluster.CollectAddresses(peers), o.MakeAddress(o.hostIndex)
+	type arrival struct {
+		relay netip.AddrPort
+		at    time.Duration
+	}
+	isFromLoader := map[arrival]bool{}
 	o.DropPackets(func(from, to netip.AddrPort) bool {
-		return from == address && isBlocked[to] || to == address && isBlocked[from]
+		if from == address {
+			isFromLoader[arrival{to, o.Now() + virtual.DefaultDelay}] = true
+		}
+		return (from == address || isFromLoader[arrival{from, o.Now()}]) && isBlocked[to] || to == address && isBlocked[from]
 	})
 }
 
