@@ -2,6 +2,7 @@ package pollen
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -26,41 +27,123 @@ const maxWatchBacklog = 256
 // current state again. An address beyond MaxWatches gets one result, with ErrQuota.
 // The channel is closed when ctx ends or the client is closed.
 func (c *Client) Watch(ctx context.Context, addresses ...Address) (<-chan Result, error) {
+	if err := validateWatched(addresses); err != nil {
+		return nil, err
+	}
+	watcher := c.NewWatcher(ctx)
+	_ = watcher.Add(addresses...) // The end of the watcher closes its channel.
+	return watcher.Results(), nil
+}
+
+func validateWatched(addresses []Address) error {
 	for _, address := range addresses {
 		if err := record.ValidateName(address.Name); err != nil {
-			return nil, wrapError("watch", address, err)
+			return wrapError("watch", address, err)
 		}
 	}
-	watched := slices.Clone(addresses)
-	queue := newResultQueue(len(addresses)+maxWatchBacklog, func(a, b Result) bool { return a.Address == b.Address })
-	return queue.start(ctx, c.getDaemon(), func(n *node.Node, hasEnded func() bool) env.Cancel {
-		var cancels []env.Cancel
-		for _, address := range watched {
-			cancels = append(cancels, n.Client.WatchAddress(identity.ID(address.Owner), address.Name, hasEnded, func(result lookup.GetResult) {
+	return nil
+}
+
+// Watcher is a [Client.Watch] whose addresses can change while it runs. It is safe for concurrent use.
+type Watcher struct {
+	ctx     context.Context //nolint:containedctx // It is the lifetime of the watcher.
+	daemon  *daemon.Daemon
+	queue   *resultQueue[Result]
+	results <-chan Result
+	// mutex orders the calls of Add and Remove.
+	mutex sync.Mutex
+	// cancels and count, the number of its functions, belong to the event loop.
+	cancels map[Address][]env.Cancel
+	count   int
+}
+
+// NewWatcher returns a Watcher without addresses, which runs until ctx ends or the client is closed.
+func (c *Client) NewWatcher(ctx context.Context) *Watcher {
+	w := &Watcher{ctx: ctx, daemon: c.getDaemon(), cancels: map[Address][]env.Cancel{}}
+	w.queue = newResultQueue(maxWatchBacklog, func(a, b Result) bool { return a.Address == b.Address })
+	w.results = w.queue.start(ctx, w.daemon, func(*node.Node, func() bool) env.Cancel {
+		return func() { w.stopWatches(slices.Collect(maps.Keys(w.cancels))) }
+	})
+	return w
+}
+
+// Results returns the channel of the results, which is closed when the watcher ends.
+func (w *Watcher) Results() <-chan Result { return w.results }
+
+// Add starts to watch addresses. One that is watched already delivers its current state again.
+// It adds none if a name is invalid, and fails if the watcher has ended.
+func (w *Watcher) Add(addresses ...Address) error {
+	if err := validateWatched(addresses); err != nil {
+		return err
+	}
+	added := slices.Clone(addresses)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.runOnEventLoop(func(n *node.Node) {
+		w.stopWatches(added)
+		w.count += len(added)
+		w.queue.setCapacity(w.count + maxWatchBacklog)
+		for _, address := range added {
+			cancel := n.Client.WatchAddress(identity.ID(address.Owner), address.Name, func() bool { return w.ctx.Err() != nil }, func(result lookup.GetResult) {
 				found, err := convertResult(result)
-				queue.push(Result{address, found, wrapError("watch", address, err)})
-			}))
+				w.queue.push(Result{address, found, wrapError("watch", address, err)})
+			})
+			w.cancels[address] = append(w.cancels[address], cancel)
 		}
-		return func() {
-			for _, cancel := range cancels {
-				cancel.Stop()
-			}
+	})
+}
+
+// Remove stops watching addresses, and ignores those that are not watched. Once it has returned, Results delivers
+// nothing for them, and they no longer count against MaxWatches.
+func (w *Watcher) Remove(addresses ...Address) {
+	removed := map[Address]bool{}
+	for _, address := range addresses {
+		removed[address] = true
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	// A watcher that has ended has no addresses.
+	_ = w.runOnEventLoop(func(*node.Node) { w.stopWatches(slices.Collect(maps.Keys(removed))) })
+	w.queue.discard(func(result Result) bool { return removed[result.Address] })
+}
+
+func (w *Watcher) runOnEventLoop(action func(n *node.Node)) error {
+	_, err := daemon.Await(w.ctx, w.daemon, func(n *node.Node, finish func(any, error)) env.Cancel {
+		action(n)
+		finish(nil, nil)
+		return nil
+	})
+	return err
+}
+
+func (w *Watcher) stopWatches(addresses []Address) {
+	for _, address := range addresses {
+		for _, cancel := range w.cancels[address] {
+			cancel.Stop()
 		}
-	}), nil
+		w.count -= len(w.cancels[address])
+		delete(w.cancels, address)
+	}
 }
 
 // resultQueue passes results from the event loop, which must not block, to a receiver.
 type resultQueue[T any] struct {
-	capacity      int
 	isSameAddress func(a, b T) bool
 	changed       chan struct{}
+	// discarded passes the filters of discard to drain, which closes drained when it ends.
+	discarded chan func(T) bool
+	drained   chan struct{}
 
-	mutex   sync.Mutex
-	pending []T
+	mutex    sync.Mutex
+	capacity int
+	pending  []T
 }
 
 func newResultQueue[T any](capacity int, isSameAddress func(a, b T) bool) *resultQueue[T] {
-	return &resultQueue[T]{capacity: capacity, isSameAddress: isSameAddress, changed: make(chan struct{}, 1)}
+	return &resultQueue[T]{
+		capacity: capacity, isSameAddress: isSameAddress, changed: make(chan struct{}, 1),
+		discarded: make(chan func(T) bool), drained: make(chan struct{}),
+	}
 }
 
 // start runs startWatches on the event loop of d, and returns the results that those push until ctx ends.
@@ -91,6 +174,23 @@ func (q *resultQueue[T]) push(result T) {
 	}
 }
 
+func (q *resultQueue[T]) setCapacity(capacity int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.capacity = capacity
+}
+
+// discard deletes the results that match, including one that drain is about to send.
+func (q *resultQueue[T]) discard(matches func(T) bool) {
+	q.mutex.Lock()
+	q.pending = slices.DeleteFunc(q.pending, matches)
+	q.mutex.Unlock()
+	select {
+	case q.discarded <- matches:
+	case <-q.drained:
+	}
+}
+
 func (q *resultQueue[T]) pop() (result T, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -103,15 +203,23 @@ func (q *resultQueue[T]) pop() (result T, found bool) {
 
 // drain sends the queued results to receiver until ctx ends or stopped is closed.
 func (q *resultQueue[T]) drain(ctx context.Context, stopped <-chan struct{}, receiver chan<- T) {
+	defer close(q.drained)
+	var result T
+	var found bool
 	for {
+		if !found {
+			result, found = q.pop()
+		}
 		var output chan<- T
 		var changed <-chan struct{} = q.changed
-		result, found := q.pop()
 		if found {
 			output, changed = receiver, nil
 		}
 		select {
 		case output <- result:
+			found = false
+		case matches := <-q.discarded:
+			found = found && !matches(result)
 		case <-changed:
 		case <-ctx.Done():
 			return

@@ -151,6 +151,8 @@ func TestRecordCommands(t *testing.T) {
 	require.True(t, lines.Scan())
 	require.Contains(t, lines.Text(), "\tdeleted\t")
 	require.NoError(t, watch.Wait())
+	require.Contains(t, s.runWithInput(0, "-"+owner+"/a\n+"+owner+"/b\n", "watch", "--stdin", "--count=1").stdout, "/b\tdeleted\t")
+	require.Contains(t, s.runWithInput(exitError, owner+"/b\n", "watch", "--stdin").stderr, "expected +ADDRESS or -ADDRESS")
 	require.Contains(t, s.run(exitNotFound, "get", owner+"/b").stderr, "deleted")
 	require.Contains(t, s.run(0, "status", "--json").stdout, `"available":true`)
 }

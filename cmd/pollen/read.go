@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -87,7 +90,37 @@ type watchCommand struct {
 	clientFlags
 
 	Count     uint            `help:"Exit after this many lines (default: never)."`
-	Addresses []recordAddress `arg:"" name:"address" help:"OWNER/NAME."`
+	Stdin     bool            `help:"Read changes from the standard input: a line +ADDRESS adds an address, and -ADDRESS removes it."`
+	Addresses []recordAddress `arg:"" optional:"" name:"address" help:"OWNER/NAME."`
+}
+
+// Validate implements kong.Validatable.
+func (c *watchCommand) Validate() error {
+	if len(c.Addresses) == 0 && !c.Stdin {
+		return errors.New("expected an address, or --stdin")
+	}
+	return nil
+}
+
+// applyChanges passes each line of input to watcher. The watch continues after the end of input.
+func applyChanges(watcher *pollen.Watcher, input io.Reader) error {
+	lines := bufio.NewScanner(input)
+	for lineNumber := 1; lines.Scan(); lineNumber++ {
+		text, isAdded := strings.CutPrefix(lines.Text(), "+")
+		if !isAdded && !strings.HasPrefix(text, "-") {
+			return fmt.Errorf("line %d of the standard input is %q, expected +ADDRESS or -ADDRESS", lineNumber, text)
+		}
+		address, err := pollen.ParseAddress(lines.Text()[1:])
+		if err == nil && isAdded {
+			err = watcher.Add(address)
+		} else if err == nil {
+			watcher.Remove(address)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d of the standard input: %w", lineNumber, err)
+		}
+	}
+	return lines.Err()
 }
 
 func (c *watchCommand) Run(ctx context.Context) (err error) {
@@ -96,20 +129,28 @@ func (c *watchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, client.Close()) }()
-	results, err := client.Watch(ctx, convertAddresses(c.Addresses)...)
-	if err != nil {
-		return err
-	}
+	watcher, inputErrors := client.NewWatcher(ctx), make(chan error, 1)
+	err = watcher.Add(convertAddresses(c.Addresses)...)
 	warning := time.AfterFunc(c.Timeout, func() { printProgress("no quorum has answered within %s; still trying", c.Timeout) })
-	lineCount := uint(0)
-	for result := range results {
+	if len(c.Addresses) == 0 {
 		warning.Stop()
-		lineCount++
-		if err := c.printResult(result, formatResult(result)); err != nil || lineCount == c.Count {
-			return err
+	}
+	if c.Stdin {
+		go func() { inputErrors <- applyChanges(watcher, os.Stdin) }()
+	}
+	for lineCount := uint(0); err == nil && (c.Count == 0 || lineCount < c.Count); {
+		select {
+		case err = <-inputErrors:
+		case result, isOpen := <-watcher.Results():
+			if !isOpen {
+				return nil
+			}
+			warning.Stop()
+			lineCount++
+			err = c.printResult(result, formatResult(result))
 		}
 	}
-	return nil
+	return err
 }
 
 // formatResult returns one line: address, outcome, sequence and quoted value, separated by tabs.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
@@ -18,7 +19,7 @@ import (
 func TestWatchWaitsForTheSlotsOfAnEndingWatch(t *testing.T) {
 	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
-	body := encodeAddresses(t, slices.Repeat([]string{"self/a"}, 600)...)
+	body := encodeAddresses(t, slices.Repeat([]string{"self/a"}, pollen.MaxWatches*3/5)...)
 	openWatch := func(ctx context.Context) int {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, a.URL+"/v1/watch", strings.NewReader(body))
 		require.NoError(t, err)

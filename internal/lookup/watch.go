@@ -44,12 +44,11 @@ type watchReader struct{ client *Client }
 
 func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(watch.Result, bool)) env.Cancel {
 	if record.IsListingKey(key) {
-		return r.client.List(key, ListOptions{}, func(listing *quorum.Listing, err error) { onDone(watch.Result{Listing: listing, Err: err}, true) })
+		return r.client.List(key, ListOptions{Timeout: watch.ReadTimeout}, func(listing *quorum.Listing, err error) { onDone(watch.Result{Listing: listing, Err: err}, true) })
 	}
-	return r.client.readQuorum(key, GetOptions{ignored: ignored}, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
+	return r.client.readQuorum(key, GetOptions{Timeout: watch.ReadTimeout, ignored: ignored}, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
 }
 
-// GetReadWindow does not limit the reads of a range that has stopped answering, so that they fail together.
 func (r watchReader) GetReadWindow(key keyspace.Key) int {
 	return r.client.windows.GetCapacity(key, DefaultTimeout)
 }

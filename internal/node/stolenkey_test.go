@@ -42,8 +42,8 @@ func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
 				request.Reply(&message.VoteReply{Vote: message.Vote{Status: message.VoteVersion, Ref: m.Ref, Deadline: m.Deadline}})
 			case *message.Write:
 				request.Reply(&message.VoteReply{Vote: message.Vote{Status: message.VoteSaved, Ref: m.Ref}})
-			case *message.WatchCheck:
-				request.Reply(&message.WatchCheckReply{CurrentMask: 1, SubscribedMask: 1})
+			case *message.Subscribe:
+				request.Reply(&message.SubscribeReply{ServedMask: 1, CurrentMask: 1})
 			}
 		})
 		impostors[peer.Host.Address()], claimedAddresses[host] = impostor, peer.Host.Address()

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxSubscriptions = 16 << 10
+	maxSubscriptions = 4 * message.MaxClientSubscriptions
 	// maxKeySubscriptions limits the upload that one write causes.
 	maxKeySubscriptions = 256
 	// writeStoredTimeout is how long a notification waits for the writer's message.WriteStored.
@@ -26,6 +26,7 @@ const (
 
 // subscription is the lease of one client on one key.
 type subscription struct {
+	key          keyspace.Key
 	request      *rpc.Request
 	subscribe    *message.Subscribe
 	cancelExpiry env.Cancel
@@ -67,20 +68,19 @@ func (t *subscriptionTable) find(key keyspace.Key, client identity.ID) *subscrip
 	return nil
 }
 
-// add starts a lease for request, in place of an earlier one of its sender. A replay changes nothing.
-// It reports false if request gets no notifications.
-func (t *subscriptionTable) add(request *rpc.Request, subscribe *message.Subscribe) bool {
-	key, added := subscribe.Key, &subscription{request: request, subscribe: subscribe}
+// add starts a lease of key for request, in place of an earlier one of its sender, if the table has capacity. A replay changes nothing.
+func (t *subscriptionTable) add(key keyspace.Key, request *rpc.Request, subscribe *message.Subscribe) {
+	added := &subscription{key: key, request: request, subscribe: subscribe}
 	hasCapacity := t.count < maxSubscriptions && len(t.list(key)) < maxKeySubscriptions && t.countByClient[request.From] < message.MaxClientSubscriptions
 	if current := t.find(key, request.From); current != nil {
 		if subscribe.Serial <= current.subscribe.Serial {
-			return subscribe.Serial == current.subscribe.Serial
+			return
 		}
 		defer t.remove(current)
 		hasCapacity = true
 	}
 	if !hasCapacity || subscribe.LeaseSeconds == 0 {
-		return false
+		return
 	}
 	if t.byKey == nil {
 		t.byKey, t.countByClient = map[keyspace.Key]*watchedKey{}, map[identity.ID]int{}
@@ -92,12 +92,11 @@ func (t *subscriptionTable) add(request *rpc.Request, subscribe *message.Subscri
 	t.count++
 	t.countByClient[request.From]++
 	t.byKey[key].subscriptions = append(t.list(key), added)
-	return true
 }
 
 // remove is idempotent.
 func (t *subscriptionTable) remove(removed *subscription) {
-	key, client := removed.subscribe.Key, removed.request.From
+	key, client := removed.key, removed.request.From
 	index := slices.Index(t.list(key), removed)
 	if index < 0 {
 		return
@@ -118,33 +117,28 @@ func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subsc
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
 		return
 	}
-	vote, stored := v.VoteOnRead(&message.Read{Key: subscribe.Key, NeedsValue: subscribe.LeaseSeconds > 0, Known: subscribe.Known})
-	isMember := v.isInformed(subscribe.Key, vote)
-	isAccepted := (isMember || subscribe.LeaseSeconds == 0) && v.subscriptions.add(request, subscribe)
-	request.Reply(&message.SubscribeReply{IsMember: isMember, IsAccepted: isAccepted, Record: stored, IsExpired: vote.Expired})
+	reply := new(message.SubscribeReply)
+	for index, state := range subscribe.States {
+		vote, _ := v.VoteOnRead(&message.Read{Key: state.Key})
+		isServed := v.isInformed(state.Key, vote)
+		if isServed || subscribe.LeaseSeconds == 0 {
+			v.subscriptions.add(state.Key, request, subscribe)
+		}
+		if !isServed {
+			continue
+		}
+		reply.ServedMask |= 1 << index
+		if !record.IsChange(state.Key, vote.Version, state.Version) && (state.IsExpired || !vote.Expired) {
+			reply.CurrentMask |= 1 << index
+		}
+	}
+	request.Reply(reply)
 }
 
 // isInformed reports whether a watcher may take the local vote on key for the current state.
 func (v *Replica) isInformed(key keyspace.Key, vote message.Vote) bool {
 	membership, _ := v.authority.SelectMembership(key, vote.Ref)
 	return vote.Status != message.VoteAbstain && !vote.IsPartial && !membership.IsIsolated
-}
-
-func (v *Replica) handleWatchCheck(request *rpc.Request, check *message.WatchCheck) {
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
-		return
-	}
-	reply := new(message.WatchCheckReply)
-	for index, state := range check.States {
-		vote, _ := v.VoteOnRead(&message.Read{Key: state.Key})
-		if v.isInformed(state.Key, vote) && !record.IsChange(state.Key, vote.Version, state.Version) && (state.IsExpired || !vote.Expired) {
-			reply.CurrentMask |= 1 << index
-		}
-		if v.subscriptions.find(state.Key, request.From) != nil {
-			reply.SubscribedMask |= 1 << index
-		}
-	}
-	request.Reply(reply)
 }
 
 // handleWriteStored takes the announcement of a control record for that of a change in its inbox.

@@ -8,27 +8,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/record"
 	"pollen.example/pollen/internal/testnet/virtual"
 	"pollen.example/pollen/internal/transport"
 )
 
-func (f *fixture) subscribe(request message.Subscribe) (isAccepted bool) {
-	return (*f.send(&request))[0].(*message.SubscribeReply).IsAccepted
+// subscribe sends request for key, and reports whether that has changed the number of subscriptions.
+func (f *fixture) subscribe(key keyspace.Key, request message.Subscribe) (isChanged bool) {
+	previousCount := f.voter.subscriptions.count
+	request.States = []message.WatchedState{{Key: key}}
+	f.send(&request)
+	return f.voter.subscriptions.count != previousCount
 }
 
 func TestSubscriptionsAreLimitedAndEnd(t *testing.T) {
 	f := newFixture(t)
-	buildRequest := func(index int) message.Subscribe {
-		return message.Subscribe{Key: record.DeriveKey(identity.ID{}, fmt.Sprint(index)), LeaseSeconds: 60}
-	}
+	deriveKey := func(index int) keyspace.Key { return record.DeriveKey(identity.ID{}, fmt.Sprint(index)) }
+	request := message.Subscribe{LeaseSeconds: 60}
 	for index := range message.MaxClientSubscriptions {
-		require.True(t, f.subscribe(buildRequest(index)))
+		require.True(t, f.subscribe(deriveKey(index), request))
 	}
-	require.False(t, f.subscribe(buildRequest(-1)))
-	f.subscribe(message.Subscribe{Key: buildRequest(0).Key, Serial: 1})
-	require.True(t, f.subscribe(buildRequest(-1)), "a closed watch frees its quota")
+	require.False(t, f.subscribe(deriveKey(-1), request))
+	f.subscribe(deriveKey(0), message.Subscribe{Serial: 1})
+	require.True(t, f.subscribe(deriveKey(-1), request), "a closed watch frees its quota")
 
 	f.RunFor(time.Minute)
 	require.Empty(t, f.voter.subscriptions.byKey)
@@ -37,9 +41,11 @@ func TestSubscriptionsAreLimitedAndEnd(t *testing.T) {
 
 func TestReplayedSubscribeTakesNoQuotaAndEndsNoLease(t *testing.T) {
 	f := newFixture(t)
+	request := message.Subscribe{Serial: 2, LeaseSeconds: 60}
+	require.True(t, f.subscribe(keyspace.Key{}, request))
 	for range 2 * maxKeySubscriptions {
-		require.True(t, f.subscribe(message.Subscribe{Serial: 2, LeaseSeconds: 60}))
-		require.False(t, f.subscribe(message.Subscribe{Serial: 1}))
+		require.False(t, f.subscribe(keyspace.Key{}, request))
+		require.False(t, f.subscribe(keyspace.Key{}, message.Subscribe{Serial: 1}))
 	}
 	require.Equal(t, 1, f.voter.subscriptions.count)
 }
@@ -47,7 +53,7 @@ func TestReplayedSubscribeTakesNoQuotaAndEndsNoLease(t *testing.T) {
 func TestSilentSubscriberGetsFewNotifications(t *testing.T) {
 	f := newFixture(t)
 	f.source = virtual.MakeAddress(100)
-	f.subscribe(message.Subscribe{Key: f.buildWrite(1).Records[0].Key(), LeaseSeconds: 600, Relays: f.membership.Config.Members[1:4]})
+	f.subscribe(f.buildWrite(1).Records[0].Key(), message.Subscribe{LeaseSeconds: message.MaxLeaseSeconds, Relays: f.membership.Config.Members[1:4]})
 	for sequence := range uint64(100) {
 		f.getVote(f.buildWrite(sequence + 1))
 		f.RunFor(time.Second)

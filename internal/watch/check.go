@@ -6,39 +6,76 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/routing"
-	"pollen.example/pollen/internal/rpc"
 )
 
 // A subscription can end without notice, so silence proves nothing. The age of a state is the time since the
-// request of its latest verification: a quorum read, a subscription or a check. As it grows, the watch sends
-// checks, then reads a quorum, and finally reports an error.
+// request of its latest verification: a quorum read, or a check, which is the renewal of one subscription. As it
+// grows, the watch checks at further members, then reads a quorum, and finally reports an error.
 const (
-	// The first check is due between minCheckAge and maxCheckAge. From sharedCheckAge, the key joins that of another.
-	sharedCheckAge, minCheckAge, maxCheckAge = 25 * time.Second, 32 * time.Second, 38 * time.Second
-	readAge, maxAge                          = 46 * time.Second, 57 * time.Second
-	// checkRetryDelay separates the checks of one key, each at another of its members.
-	checkRetryDelay = 4 * time.Second
-	reviewInterval  = time.Second
+	maxAge = 57 * time.Second
+	// The interval of the checks grows with the number of keys up to usualCheckInterval. Keys in different ranges share no
+	// request, so their number extends it further, until only minCheckMargin is left for a failure.
+	minCheckInterval, checkIntervalPerKey, usualCheckInterval = 7 * time.Second, time.Second, 35 * time.Second
+	checkIntervalPerRange, minCheckMargin                     = 175 * time.Millisecond, 5 * time.Second
+	// The margin is divided into marginStepCount steps. Each of the first checks at another member, and the last ones are for the read.
+	marginStepCount, readStep = 5, 2
+	// leaseMargin lets a lease overlap with the next one.
+	leaseMargin    = 10 * time.Second
+	reviewInterval = time.Second
+	// countInterval separates two counts of the ranges.
+	countInterval = 5 * time.Second
 )
 
 var errUnverified = fmt.Errorf("%w: no member has verified the state for %s", routing.ErrUnavailable, maxAge)
 
-// markVerified records that the reply to a request of requestedAt has shown no state after the current one.
-func (w *watch) markVerified(requestedAt time.Duration) {
-	if requestedAt >= w.verifiedAt {
-		w.verifiedAt = requestedAt
-		w.checkAt = requestedAt + minCheckAge + time.Duration(w.set.env.Random().Int64N(int64(maxCheckAge-minCheckAge)))
+func (s *Set) computeCheckInterval() time.Duration {
+	if env.TryStartInterval(s.env, &s.countedAt, countInterval) {
+		prefixes := map[keyspace.Prefix]bool{}
+		for _, w := range s.watches {
+			prefixes[s.estimatePrefix(w.key)] = true
+		}
+		s.rangeCount = len(prefixes)
 	}
+	ofKeys := min(max(time.Duration(len(s.watches))*checkIntervalPerKey, minCheckInterval), usualCheckInterval)
+	margin := overload.ExtendTimeout(s.transport, minCheckMargin, overload.Fallback)
+	return max(ofKeys, min(time.Duration(s.rangeCount)*checkIntervalPerRange, maxAge-margin))
+}
+
+func (s *Set) estimatePrefix(key keyspace.Key) keyspace.Prefix {
+	if route := s.router.FindRoute(key); route != nil {
+		return route.Config.Prefix
+	}
+	return key.Prefix(s.router.EstimateDepth())
+}
+
+// markChecked records that the reply to a request of sentAt has shown no state after the current one.
+func (w *watch) markChecked(sentAt time.Duration) {
+	interval := w.set.computeCheckInterval()
+	switch {
+	case w.checkAt == 0:
+		// A random phase spreads the checks of keys that have started together.
+		w.checkAt = sentAt + interval/4 + time.Duration(w.set.env.Random().Int64N(int64(interval*3/4)))
+	case sentAt > w.checkedAt+interval/8:
+		w.checkAt = sentAt + interval
+	default:
+		w.checkAt = max(w.checkAt, sentAt+interval/4)
+	}
+	w.verifiedAt, w.checkedAt = max(w.verifiedAt, sentAt), sentAt
 }
 
 // reviewAges takes the step that the age of each state requires.
 func (s *Set) reviewAges() {
-	now := s.env.Now()
+	s.cancelReviews = s.env.After(reviewInterval, s.reviewAges)
+	now, interval := s.env.Now(), s.computeCheckInterval()
+	step := (maxAge - max(interval, usualCheckInterval)) / marginStepCount
+	var shareable []*subscription
 	for _, w := range slices.Clone(s.watches) {
-		switch age := now - w.verifiedAt; {
+		age, next := now-w.verifiedAt, w.findNextSubscription()
+		isQueued := slices.ContainsFunc(w.subscriptions[:], func(other subscription) bool { return other.isQueued })
+		switch {
 		case len(w.listeners) == 0:
 			// A callback has removed the watch.
 		case age >= maxAge:
@@ -46,66 +83,30 @@ func (s *Set) reviewAges() {
 				w.schedulePoll(0)
 			}
 			w.reportError(errUnverified)
-		case !w.isFresh || w.cancelRead != nil:
-		case age >= readAge:
+		case !w.isFresh || isQueued:
+		case age >= maxAge-(marginStepCount-readStep)*step && w.cancelRead == nil:
 			w.schedulePoll(0)
-		case now >= w.checkAt:
-			s.sendCheck(w)
+		case next == nil || w.checkAt == 0:
+		case now >= w.checkAt || now >= next.renewAt:
+			w.checkAt = now + min(step, interval)
+			next.renew(true)
+		case now >= w.checkedAt+interval/2 && now < next.movesAt:
+			shareable = append(shareable, next)
 		}
 	}
+	for _, next := range shareable {
+		s.shareRenewal(next)
+	}
+	s.sendBatches()
+	s.startDueReads()
 }
 
-// sendCheck asks the next member of due about its key, and about other keys that would soon ask the same member.
-func (s *Set) sendCheck(due *watch) {
-	now, member := s.env.Now(), due.subscriptions[due.checkIndex].member
-	watches := []*watch{due}
-	for _, w := range s.watches {
-		isShared := w != due && w.isFresh && now-w.verifiedAt >= sharedCheckAge && w.checkedAt <= w.verifiedAt
-		if isShared && w.subscriptions[w.checkIndex].member.ID == member.ID && len(watches) < message.MaxCheckedKeys {
-			watches = append(watches, w)
+// findNextSubscription returns the idle subscription with the oldest request, or nil.
+func (w *watch) findNextSubscription() (next *subscription) {
+	for index := range w.subscriptions {
+		if s := &w.subscriptions[index]; s.isIdle() && (next == nil || s.sentAt < next.sentAt) {
+			next = s
 		}
 	}
-	var request message.WatchCheck
-	var checked []*subscription
-	for _, w := range watches {
-		request.States = append(request.States, message.WatchedState{Key: w.key, Version: w.version, IsExpired: w.current.Expired})
-		checked = append(checked, &w.subscriptions[w.checkIndex])
-		w.checkedAt, w.checkAt, w.checkIndex = now, now+checkRetryDelay, (w.checkIndex+1)%subscriptionCount
-	}
-	applyReply := func(reply message.WatchCheckReply) {
-		for index, w := range watches {
-			isCurrent, isSubscribed := reply.CurrentMask&(1<<index) != 0, reply.SubscribedMask&(1<<index) != 0
-			if isCurrent {
-				w.markVerified(now)
-			}
-			if !isCurrent || !isSubscribed && checked[index].isAccepted {
-				w.replaceSubscription(checked[index], member)
-			}
-		}
-	}
-	rpc.Call(s.transport, member, &request, rpc.CallOptions{Timeout: 2 * callTimeout}, func(reply *message.WatchCheckReply, err error) {
-		if err == nil {
-			s.repliedAt = s.env.Now()
-			applyReply(*reply)
-			return
-		}
-		// An offline client would fill its uplink with subscriptions, so a single one tests the connection.
-		if env.TryStartInterval(s.env, &s.testedAt, callTimeout) {
-			due.replaceSubscription(checked[0], member)
-		}
-		s.env.After(callTimeout, func() {
-			if s.repliedAt > now {
-				applyReply(message.WatchCheckReply{})
-			}
-		})
-	})
-}
-
-// replaceSubscription moves s away from member, unless the watch has ended, or s is already moving. The
-// new member's reply shows any missed version.
-func (w *watch) replaceSubscription(s *subscription, member ring.Contact) {
-	if len(w.listeners) > 0 && w.isFresh && s.member.ID == member.ID && s.failureCount == 0 {
-		s.cancelStep.Stop()
-		w.subscribe(s, subscriptionCount)
-	}
+	return next
 }

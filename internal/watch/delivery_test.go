@@ -47,11 +47,10 @@ func TestWatchSurvivesFalseNotifications(t *testing.T) {
 		c.StoreRecord(first, members)
 		for _, p := range members {
 			p.Intercept = func(request *rpc.Request) bool {
-				subscribe, isSubscribe := request.Message.(*message.Subscribe)
+				_, isSubscribe := request.Message.(*message.Subscribe)
 				if isSubscribe {
-					lies := []*record.Record{c.SignValue("presence", 1), c.SignValue("other", 9), &forged}
-					request.Reply(&message.SubscribeReply{IsMember: true, IsAccepted: true, Record: lies[c.Random().IntN(len(lies))]})
-					p.Endpoint.Send(ring.Contact{ID: request.From}, &message.Notification{Key: subscribe.Key, Version: forged.Version(), IsStored: true})
+					request.Reply(&message.SubscribeReply{ServedMask: 1, CurrentMask: uint16(c.Random().IntN(2))})
+					p.Endpoint.Send(ring.Contact{ID: request.From}, &message.Notification{Key: forged.Key(), Version: forged.Version(), IsStored: true})
 				}
 				return isSubscribe
 			}
@@ -131,7 +130,7 @@ func TestWatchOutlastsWithheldNotificationsAndReportsOutages(t *testing.T) {
 		p.Intercept = func(request *rpc.Request) bool {
 			_, isSubscribe := request.Message.(*message.Subscribe)
 			if isSubscribe {
-				request.Reply(&message.SubscribeReply{IsMember: true, IsAccepted: true})
+				request.Reply(&message.SubscribeReply{ServedMask: 1, CurrentMask: 1})
 			}
 			return isSubscribe
 		}
@@ -149,7 +148,7 @@ func TestWatchOutlastsWithheldNotificationsAndReportsOutages(t *testing.T) {
 	require.Equal(t, lookup.GetResult{Record: saved}, (*results)[3])
 }
 
-const rosterSize = 300
+const rosterSize, largeRosterSize = 300, 1024
 
 // startRoster returns the latest result for each contact of watcher, whose NAT mappings expire after 30 s.
 func startRoster(c *static.Cluster, watcher *static.Peer) []lookup.GetResult {

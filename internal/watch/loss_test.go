@@ -2,6 +2,7 @@ package watch_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -139,13 +140,12 @@ func TestRosterReportsExpiryAfterSuspend(t *testing.T) {
 	}
 }
 
-// Faulty members may ignore a check.
-func TestRosterNeedsNoQuorumReadsWithoutChecks(t *testing.T) {
+func TestRosterNeedsNoQuorumReadsWhileFaultyMembersIgnoreChecks(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(7)
-	for _, p := range members {
+	for _, p := range members[:2] {
 		p.Intercept = func(request *rpc.Request) bool {
-			_, isCheck := request.Message.(*message.WatchCheck)
+			_, isCheck := request.Message.(*message.Subscribe)
 			return isCheck
 		}
 	}
@@ -162,7 +162,7 @@ func TestUnavailableRangeDoesNotDelayWatchesOfAnother(t *testing.T) {
 	proofs := []*ring.Proof{c.StartGroup("0*", 1, lost), c.StartGroup("1*", 1, c.AddMembers(4))}
 	watcher := c.AddReader(proofs...)
 	static.KillPeers(lost[:2])
-	outcomes := make([]*lookup.GetResult, lookup.MaxWatches)
+	outcomes := make([]*lookup.GetResult, largeRosterSize)
 	var healthy []int
 	for index := range outcomes {
 		key := record.DeriveKey(c.Owner.ID(), fmt.Sprint(index))
@@ -187,8 +187,8 @@ func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
 		p.Intercept = func(request *rpc.Request) bool {
 			subscribe, isSubscribe := request.Message.(*message.Subscribe)
 			if isSubscribe && subscribe.LeaseSeconds > 0 {
-				requestCount++
-				request.Reply(&message.SubscribeReply{IsMember: true})
+				requestCount += len(subscribe.States)
+				request.Reply(&message.SubscribeReply{ServedMask: math.MaxUint16, CurrentMask: math.MaxUint16})
 			}
 			return isSubscribe
 		}
@@ -196,7 +196,7 @@ func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
 	latest, saved := startRoster(c, c.AddReader(c.StartGroup("*", 1, members))), c.SignValue("0", 1)
 	requestCount = 0
 	c.RunFor(2 * time.Minute)
-	require.Zero(t, requestCount)
+	require.LessOrEqual(t, requestCount, 5*rosterSize, "one check of each key in 35 s, and a few early ones")
 	c.StoreRecord(saved, members)
 	for _, p := range members {
 		p.Intercept = nil
@@ -219,6 +219,6 @@ func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
 		c.RunFor(20 * time.Minute)
 		return countSentBytes(c) - byteCount
 	}
-	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(lookup.MaxWatches)
+	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(largeRosterSize)
 	knownbug.ExpectMiss(t, "growth of the idle traffic", float64(largeByteCount)/float64(smallByteCount), 1.5, 4)
 }

@@ -3,9 +3,9 @@ package watch
 import (
 	"cmp"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 
-	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
@@ -41,14 +41,17 @@ func AnnounceStored(t rpc.Transport, route *routing.Route, stored *record.Record
 	}
 }
 
-// chooseMember returns a random one of the slots of route, if possible one that is not excluded.
-func chooseMember(e env.Env, route *routing.Route, slots ring.Slots, excluded []identity.ID) ring.Contact {
+// chooseMember returns the one of the slots of route that salt ranks first, if possible one that is not excluded.
+func chooseMember(route *routing.Route, slots ring.Slots, excluded []identity.ID, salt uint64) ring.Contact {
 	preferred := slots
 	for slot := range slots.All() {
 		if slices.Contains(excluded, route.Config.Members[slot].ID) {
 			preferred = preferred.Without(slot)
 		}
 	}
+	computeRank := func(slot int) uint64 {
+		return rand.NewPCG(binary.LittleEndian.Uint64(route.Config.Members[slot].ID[:]), salt).Uint64()
+	}
 	candidates := slices.Collect(cmp.Or(preferred, slots, route.Config.AllSlots()).All())
-	return route.Contact(candidates[e.Random().IntN(len(candidates))])
+	return route.Contact(slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(computeRank(a), computeRank(b)) }))
 }

@@ -19,6 +19,8 @@ const (
 	// pingInterval, with its jitter, stays below mappingTimeout, the shortest common timeout of a NAT.
 	pingInterval   = 20 * time.Second
 	mappingTimeout = 30 * time.Second
+	// During a silence, the pings are apart by its duration over silenceDivisor, up to pingInterval.
+	silenceDivisor = 8
 )
 
 // relaySet keeps NAT mappings to the few peers through which all members notify the client. Its
@@ -30,12 +32,16 @@ type relaySet struct {
 	answeredAt     time.Duration
 	answerWallTime time.Time
 	isDisconnected bool
+	// retryAt is the time of the latest scheduled ping after a failure.
+	retryAt time.Duration
 }
 
 type relay struct {
 	contact ring.Contact
 	// observed is the client's address as the relay has last seen it, or zero.
-	observed   netip.AddrPort
+	observed netip.AddrPort
+	// isIdle is set from an answer to the next ping.
+	isIdle     bool
 	cancelStep env.Cancel
 }
 
@@ -45,7 +51,7 @@ func startRelays(set *Set, route *routing.Route) *relaySet {
 	excluded := []identity.ID{set.transport.Self()}
 	for index := range s.relays {
 		r := &s.relays[index]
-		r.contact = chooseMember(set.env, route, cmp.Or(route.Frontends&route.Config.Reachable(), route.Frontends), excluded)
+		r.contact = chooseMember(route, cmp.Or(route.Frontends&route.Config.Reachable(), route.Frontends), excluded, set.env.Random().Uint64())
 		if outside := route.Config.GetOutsideRelays(); !r.contact.IsReachable() && len(outside) > 0 {
 			r.contact = outside[index%len(outside)].ToContact()
 		}
@@ -70,17 +76,38 @@ func (s *relaySet) list() (members []ring.Member) {
 	return members
 }
 
+// testConnection pings one relay now, unless all have failed.
+func (s *relaySet) testConnection() {
+	if index := slices.IndexFunc(s.relays[:], func(r relay) bool { return r.isIdle }); index >= 0 {
+		s.relays[index].cancelStep()
+		s.ping(&s.relays[index])
+	}
+}
+
 func (s *relaySet) ping(r *relay) {
-	e := s.set.env
-	r.cancelStep = rpc.Call(s.set.transport, r.contact, &message.Ping{}, rpc.CallOptions{Timeout: 2 * callTimeout}, func(pong *message.Pong, err error) {
+	e, options := s.set.env, rpc.CallOptions{Timeout: 2 * callTimeout, Once: s.set.isSilent()}
+	r.isIdle = false
+	r.cancelStep = rpc.Call(s.set.transport, r.contact, &message.Ping{}, options, func(pong *message.Pong, err error) {
 		if err != nil {
-			r.cancelStep = e.After(env.AddJitter(e, callTimeout), func() { s.ping(r) })
+			r.cancelStep = e.After(s.reserveRetryDelay(), func() { s.ping(r) })
+			s.set.noteTimeout()
 			s.handleFailure(r)
 			return
 		}
-		r.cancelStep = e.After(env.AddJitter(e, pingInterval), func() { s.ping(r) })
+		r.isIdle, r.cancelStep = true, e.After(env.AddJitter(e, pingInterval), func() { s.ping(r) })
 		s.handleAnswer(r, pong.Observed)
+		s.set.noteAnswer()
 	})
+}
+
+// reserveRetryDelay returns the time from a failed ping to the next one of its relay.
+func (s *relaySet) reserveRetryDelay() time.Duration {
+	e := s.set.env
+	if !s.set.isSilent() {
+		return env.AddJitter(e, callTimeout)
+	}
+	s.retryAt = max(s.retryAt+min((e.Now()-s.answeredAt)/silenceDivisor, pingInterval), e.Now())
+	return s.retryAt - e.Now()
 }
 
 func (s *relaySet) handleFailure(r *relay) {

@@ -1,13 +1,13 @@
-// Package watch follows keys for a client. Members push notifications under long leases. Small checks at
-// one member find a lost subscription, and infrequent quorum reads bound the delay if all notifiers lie.
+// Package watch follows keys for a client. Three members push notifications under leases. Each renewal of a lease
+// also checks the state, and infrequent quorum reads bound the delay if all notifiers lie.
 //
 // A watch delivers a pushed version once two notifiers agree that its writer has confirmed it. The
 // confirmation is not signed, but whoever can forge one for a record can also write that record. Any
 // other sign of a newer version starts a quorum read, whose result is delivered only if the members
 // without it are no quorum. A failed write that a later writer could overlook is thus never delivered.
 //
-// Leases and reads get rarer as the number of keys grows. The checks do not, because they bound the age of
-// every state. Long leases outlast NAT mappings, so all members notify a client through its few relays.
+// Checks and reads get rarer as the number of keys grows, the checks only as far as the bound on the age of
+// every state allows. Leases outlast NAT mappings, so all members notify a client through its few relays.
 package watch
 
 import (
@@ -28,13 +28,14 @@ import (
 const (
 	// A failed measurement of the network time is repeated after minTimeRetryDelay, which doubles up to maxTimeRetryDelay.
 	minTimeRetryDelay, maxTimeRetryDelay = time.Second, 5 * time.Minute
-	// The intervals of each key grow with the number of keys, which limits a client's idle traffic.
+	// The intervals of each key grow with the number of keys, which limits a client's idle traffic. The tenure is the time
+	// after which a subscription moves to another member.
 	minPollInterval, pollIntervalPerKey = time.Minute, 15 * time.Second
-	minLease, leasePerKey               = 20 * time.Second, 3 * time.Second
+	minTenure, tenurePerKey             = 20 * time.Second, 3 * time.Second
 	// maxScaledKeyCount is the number of keys at which the intervals stop growing.
 	maxScaledKeyCount = 300
-	// refreshSpacing separates the refreshes of two keys after an interruption.
-	refreshSpacing = 10 * time.Millisecond
+	// silentFailureCount consecutive timeouts show that the client is offline, or that the network is overloaded.
+	silentFailureCount = 6
 )
 
 // Result is a state of a key, or the reason why the watch cannot vouch for the previous one.
@@ -77,19 +78,21 @@ type Set struct {
 	router    *routing.Router
 	reader    Reader
 
-	// watches is in the order of creation.
 	watches       []*watch
 	byKey         map[keyspace.Key]*watch
 	listenerCount int
-	// due holds the watches that wait to start a read. readCount counts the running reads.
-	due                       []*watch
-	readCount, endedReadCount int
-	rangeReadCounts           map[keyspace.Prefix]int
+	reads         readQueue
+	outbox        outbox
 	// cancelReviews stops reviewAges, which runs while there are watches.
 	cancelReviews env.Cancel
-	// repliedAt is when any member last answered a subscription or a check, and testedAt when a failed check
-	// last started a test of the connection.
-	repliedAt, testedAt time.Duration
+	// rangeCount is the number of ranges with a watch at countedAt.
+	rangeCount int
+	countedAt  time.Duration
+	// salt ranks the members for new subscriptions since saltedAt.
+	salt     uint64
+	saltedAt time.Duration
+	// failureCount counts the requests that have timed out since the latest answer to any.
+	failureCount int
 	// relays is nil while no key has subscriptions.
 	relays           *relaySet
 	serial           uint64
@@ -101,7 +104,7 @@ type Set struct {
 func NewSet(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Router, reader Reader) *Set {
 	return &Set{
 		env: e, transport: t, networkID: networkID, router: router, reader: reader,
-		byKey: map[keyspace.Key]*watch{}, rangeReadCounts: map[keyspace.Prefix]int{},
+		byKey: map[keyspace.Key]*watch{}, reads: readQueue{byPrefix: map[keyspace.Prefix]*rangeReads{}}, outbox: outbox{open: map[batchKey]*batch{}},
 	}
 }
 
@@ -112,10 +115,10 @@ func (s *Set) Count() int { return s.listenerCount }
 func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result)) env.Cancel {
 	w, added := s.byKey[key], &listener{onChange: onChange, hasEnded: hasEnded}
 	if len(s.watches) == 0 {
-		s.cancelReviews = env.Repeat(s.env, reviewInterval, s.reviewAges)
+		s.cancelReviews = s.env.After(reviewInterval, s.reviewAges)
 	}
 	if w == nil {
-		w = &watch{set: s, key: key, verifiedAt: s.env.Now()}
+		w = &watch{set: s, key: key, index: len(s.watches), verifiedAt: s.env.Now()}
 		s.watches, s.byKey[key] = append(s.watches, w), w
 	}
 	s.listenerCount++
@@ -157,10 +160,14 @@ func (s *Set) removeListener(w *watch, removed *listener) {
 	}
 	w.stop()
 	delete(s.byKey, w.key)
-	if s.watches = slices.DeleteFunc(s.watches, func(other *watch) bool { return other == w }); len(s.watches) > 0 {
+	last := s.watches[len(s.watches)-1]
+	s.watches[w.index], last.index = last, w.index
+	s.watches = slices.Delete(s.watches, len(s.watches)-1, len(s.watches))
+	if len(s.watches) > 0 {
 		return
 	}
 	s.cancelReviews()
+	s.failureCount = 0
 	if s.relays != nil {
 		s.relays.stop()
 		s.relays = nil
@@ -177,6 +184,27 @@ func (s *Set) HandleNotification(request *rpc.Request, notification *message.Not
 
 func (s *Set) scaleInterval(minInterval, intervalPerKey time.Duration) time.Duration {
 	return env.AddJitter(s.env, max(minInterval, intervalPerKey*time.Duration(min(len(s.watches), maxScaledKeyCount))))
+}
+
+// isSilent reports whether nothing answers. The pings of the relays are then nearly the only requests, because more would prolong an overload.
+func (s *Set) isSilent() bool { return s.relays != nil && s.failureCount >= silentFailureCount }
+
+// noteAnswer resumes the requests that a silence has held back.
+func (s *Set) noteAnswer() {
+	wasSilent := s.isSilent()
+	s.failureCount = 0
+	if wasSilent {
+		s.scheduleSend()
+		s.startDueReads()
+	}
+}
+
+// noteTimeout makes the relays test the connection as soon as it seems lost.
+func (s *Set) noteTimeout() {
+	s.failureCount++
+	if s.failureCount == silentFailureCount && s.relays != nil {
+		s.relays.testConnection()
+	}
 }
 
 // allocateSerial follows the clock, because a peer keeps its ID across restarts.
@@ -221,13 +249,13 @@ func (s *Set) reportDisconnection(silence time.Duration) {
 
 // refreshWatches runs when notifications may have been lost.
 func (s *Set) refreshWatches() {
-	for index, w := range s.watches {
-		if delay := time.Duration(index) * refreshSpacing; w.isFresh {
-			w.renewSubscriptions(delay)
+	for _, w := range s.watches {
+		if w.isFresh {
+			w.renewSubscriptions()
 			// The timer may have stopped in a suspend.
 			w.scheduleExpiry()
 		} else {
-			w.schedulePoll(delay)
+			w.schedulePoll(0)
 		}
 	}
 }

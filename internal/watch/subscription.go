@@ -21,8 +21,8 @@ const (
 	// agreementTimeout is how long a notification waits for another one and for its record.
 	agreementTimeout = 600 * time.Millisecond
 	callTimeout      = time.Second
-	// leaseMargin lets a lease overlap with the next one.
-	leaseMargin = 5 * time.Second
+	// mismatchRetryDelay leaves a quorum read the time to find the change that a member has reported.
+	mismatchRetryDelay = 2 * time.Second
 	// After that many consecutive failures of one subscription, the watch refreshes its route, or reads its key.
 	routeFailureCount, readFailureCount = 2, 4
 	// expiryMargin exceeds the error of the estimated network time.
@@ -33,117 +33,155 @@ const (
 
 // subscription is the lease at one member.
 type subscription struct {
-	member ring.Contact
-	// renewAt is about when the lease ends.
-	renewAt time.Duration
+	watch *watch
+	// member is zero before the first request. The subscription moves to another one with the first request from movesAt.
+	member  ring.Contact
+	movesAt time.Duration
+	// sent is the state in the latest request, which left at sentAt. The lease needs a renewal by renewAt.
+	sent            message.WatchedState
+	sentAt, renewAt time.Duration
+	// isQueued and isInFlight describe its request in the outbox.
+	isQueued, isInFlight bool
 	// notification is the newest one of member.
 	notification message.Notification
 	failureCount int
-	// isAccepted is set once member has granted the lease.
-	isAccepted bool
-	// cancelStep cancels the request or the wait for the next one, and cancelReview the wait for an agreement.
-	cancelStep, cancelReview, cancelFetch env.Cancel
+	// cancelRetry is set from a failure to the next request. cancelReview cancels the wait for an agreement.
+	cancelRetry, cancelReview, cancelFetch env.Cancel
 }
 
-// renewSubscriptions staggers the leases, so that the watch asks a new member three times in each.
-func (w *watch) renewSubscriptions(delay time.Duration) {
+func (s *subscription) isIdle() bool { return !s.isQueued && !s.isInFlight && s.cancelRetry == nil }
+
+func (w *watch) renewSubscriptions() {
+	w.checkAt = 0
 	for index := range w.subscriptions {
 		s := &w.subscriptions[index]
-		s.cancelStep.Stop()
-		s.failureCount, s.cancelStep = 0, w.set.env.After(delay, func() { w.subscribe(s, index+1) })
+		s.watch, s.failureCount = w, 0
+		s.renew(index == 0)
 	}
 }
 
 func (w *watch) endSubscriptions() {
-	for _, s := range w.subscriptions {
-		s.cancelStep.Stop()
+	for index := range w.subscriptions {
+		s := &w.subscriptions[index]
+		s.cancelRetry.Stop()
 		s.cancelReview.Stop()
 		s.cancelFetch.Stop()
-		w.endLease(s)
+		s.endLease()
 	}
 }
 
 // endLease frees the quota of s at its member.
-func (w *watch) endLease(s subscription) {
-	if w.set.env.Now() < s.renewAt {
-		w.set.transport.Send(s.member, &message.Subscribe{Key: w.key, Serial: w.set.allocateSerial()})
+func (s *subscription) endLease() {
+	if s.renewAt > 0 {
+		s.watch.set.enqueueEnd(s.member, s.watch.key)
+		s.renewAt = 0
 	}
 }
 
-// subscribe moves s to a random member, so that one that withholds is replaced. The lease lasts
-// shareCount of subscriptionCount parts of the usual time.
-func (w *watch) subscribe(s *subscription, shareCount int) {
-	set := w.set
+// renew queues a request for s, unless it has one. isUrgent is for the request that verifies the state.
+func (s *subscription) renew(isUrgent bool) {
+	set := s.watch.set
+	s.cancelRetry.Stop()
+	s.cancelRetry = nil
+	if s.isQueued || s.isInFlight {
+		return
+	}
+	if set.env.Now() >= s.movesAt && !s.move() {
+		s.handleFailure()
+		return
+	}
+	set.enqueueRenewal(s, isUrgent)
+}
+
+// move chooses another member for s, so that one that withholds is replaced. It fails without a route.
+func (s *subscription) move() bool {
+	w, set := s.watch, s.watch.set
 	route := set.router.FindRoute(w.key)
 	if route == nil {
-		w.retrySubscription(s)
-		return
+		return false
 	}
 	if set.relays == nil {
 		set.relays = startRelays(set, route)
 	}
 	var excluded []identity.ID
 	for index := range w.subscriptions {
-		if other := &w.subscriptions[index]; other != s || s.failureCount > 0 {
-			excluded = append(excluded, other.member.ID)
-		}
+		excluded = append(excluded, w.subscriptions[index].member.ID)
 	}
-	w.endLease(*s)
-	s.member, s.notification = chooseMember(set.env, route, listNotifiers(route, w.key, notifierCount), excluded), message.Notification{}
-	duration := set.scaleInterval(minLease, leasePerKey) * time.Duration(shareCount) / subscriptionCount
-	requestedAt := set.env.Now()
-	s.renewAt, s.isAccepted = requestedAt+duration, false
-	request := &message.Subscribe{
-		Key: w.key, Known: w.version, Serial: set.allocateSerial(), LeaseSeconds: uint16((duration + leaseMargin) / time.Second), Relays: set.relays.list(),
+	salt, tenure := set.env.Random().Uint64(), set.scaleInterval(minTenure, tenurePerKey)
+	if s.failureCount <= 1 {
+		salt = set.getSalt(tenure)
 	}
-	s.cancelStep = rpc.Call(set.transport, s.member, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.SubscribeReply, err error) {
-		if err == nil {
-			set.repliedAt = set.env.Now()
-		}
-		if err != nil || !reply.IsMember {
-			s.renewAt = 0
-			w.retrySubscription(s)
-			return
-		}
-		s.isAccepted = reply.IsAccepted
-		s.failureCount, s.cancelStep = 0, set.env.After(duration, func() { w.subscribe(s, subscriptionCount) })
-		switch {
-		case w.isNewer(reply.Record):
-			w.announce(reply.Record.Version())
-		case reply.Record != nil && record.IsListingKey(w.key):
-			w.schedulePoll(0)
-		case reply.Record == nil && (w.current.Expired || !reply.IsExpired):
-			w.markVerified(requestedAt)
-		}
-	})
+	member := chooseMember(route, listNotifiers(route, w.key, notifierCount), excluded, salt)
+	if member.ID != s.member.ID && s.failureCount > 0 {
+		// Otherwise the lease is about to end.
+		s.endLease()
+	}
+	s.member, s.movesAt, s.notification = member, set.env.Now()+tenure, message.Notification{}
+	return true
 }
 
-func (w *watch) retrySubscription(s *subscription) {
-	if !w.isFresh {
-		// The next successful read renews all subscriptions.
-		return
+// getSalt returns the same value for one tenure, so that the keys of one range meet at the same members and share their requests.
+func (s *Set) getSalt(tenure time.Duration) uint64 {
+	if env.TryStartInterval(s.env, &s.saltedAt, tenure) {
+		s.salt = s.env.Random().Uint64()
 	}
-	switch s.failureCount++; s.failureCount {
-	case routeFailureCount:
+	return s.salt
+}
+
+// handleReply takes the answer of the member of s. A member that invents a change causes one read, and then loses the subscription.
+func (s *subscription) handleReply(isServed, isCurrent bool) {
+	w := s.watch
+	switch {
+	case !isServed:
+		s.handleFailure()
+	case isCurrent:
+		s.failureCount = 0
+		w.markChecked(s.sentAt)
+	case s.sent != w.getState():
+		// The change has arrived in the meantime.
+		s.renew(true)
+	default:
+		w.schedulePoll(0)
+		s.scheduleRetry(mismatchRetryDelay, func() bool { return s.sent == w.getState() })
+	}
+}
+
+func (w *watch) getState() message.WatchedState {
+	return message.WatchedState{Key: w.key, Version: w.version, IsExpired: w.current.Expired}
+}
+
+func (s *subscription) handleFailure() {
+	w := s.watch
+	s.renewAt = 0
+	s.scheduleRetry(minPollDelay, func() bool { return true })
+	switch {
+	case w.set.isSilent():
+	case s.failureCount == routeFailureCount:
 		w.set.router.Resolve(w.key, true, func(*ring.Proof, error) {})
-	case readFailureCount:
+	case s.failureCount == readFailureCount:
 		w.schedulePoll(0)
 	}
-	delay := ratelimit.ComputeBackoff(minPollDelay, w.set.scaleInterval(minLease, leasePerKey), s.failureCount-1)
-	s.cancelStep = w.set.env.After(overload.ExtendTimeout(w.set.transport, delay, overload.Fallback), func() { w.subscribe(s, subscriptionCount) })
+}
+
+// scheduleRetry renews s after a backoff from minDelay, at another member if isMemberAtFault is true by then.
+func (s *subscription) scheduleRetry(minDelay time.Duration, isMemberAtFault func() bool) {
+	set := s.watch.set
+	delay := ratelimit.ComputeBackoff(minDelay, set.scaleInterval(minTenure, tenurePerKey), s.failureCount)
+	s.failureCount++
+	s.cancelRetry.Stop()
+	s.cancelRetry = set.env.After(overload.ExtendTimeout(set.transport, delay, overload.Reply), func() {
+		if isMemberAtFault() {
+			s.movesAt = 0
+		} else {
+			s.failureCount = 0
+		}
+		s.renew(true)
+	})
 }
 
 // isNewer reports whether r, which may be nil, is an authentic version above the current one.
 func (w *watch) isNewer(r *record.Record) bool {
 	return r != nil && r.Version().Compare(w.version) > 0 && r.VerifyForKey(w.set.networkID, w.key) == nil
-}
-
-// announce reads the key until a quorum confirms version, which is authentic.
-func (w *watch) announce(version record.Version) {
-	if version != w.announced {
-		w.announced, w.retryCount, w.unconfirmedCount = version, 0, 0
-		w.schedulePoll(0)
-	}
 }
 
 func (w *watch) handleNotification(from identity.ID, notification message.Notification) {
@@ -175,8 +213,8 @@ func (w *watch) startReview(s *subscription) {
 		switch s.cancelReview = nil; {
 		case record.IsChange(w.key, version, w.version):
 			w.schedulePoll(0)
-			s.cancelStep.Stop()
-			w.subscribe(s, subscriptionCount)
+			s.movesAt = 0
+			s.renew(false)
 		case s.notification.Version.Compare(w.version) > 0:
 			w.startReview(s)
 		}

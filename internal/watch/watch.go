@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// ReadTimeout exceeds that of a get, because no caller can choose it, and a failed read withdraws the state.
+	ReadTimeout = 30 * time.Second
 	// minPollDelay is the time that a write gets to reach the other members after one has shown it.
 	minPollDelay = 300 * time.Millisecond
 	// maxRetryDelay separates the reads of an unavailable key.
@@ -21,8 +23,10 @@ const (
 
 // watch follows one key for all of its listeners.
 type watch struct {
-	set       *Set
-	key       keyspace.Key
+	set *Set
+	key keyspace.Key
+	// index is that in Set.watches.
+	index     int
 	listeners []*listener
 
 	// current is the latest accepted state, and version that of its record. isFresh is false before the
@@ -39,15 +43,14 @@ type watch struct {
 	// pollAt is the time of the next quorum read, if cancelPoll is set. cancelRead is set while one runs.
 	pollAt                               time.Duration
 	cancelPoll, cancelRead, cancelExpiry env.Cancel
-	// readPrefix is the range for which the running read counts.
-	readPrefix    keyspace.Prefix
-	hasReadFailed bool
+	// isDue is set while the watch waits in the readQueue, and readRange is the range for which the running read counts.
+	isDue     bool
+	readRange *rangeReads
 	// expiryReadCount counts the reads for the expiry of the current version.
 	expiryReadCount int
-	// verifiedAt is when the age of the state began. The latest check was sent at checkedAt. The next one is due
-	// at checkAt, and goes to the member of subscriptions[checkIndex].
+	// verifiedAt is when the age of the state began. The latest successful check was sent at checkedAt. The next is due at
+	// checkAt, which is zero until the first.
 	verifiedAt, checkedAt, checkAt time.Duration
-	checkIndex                     int
 
 	subscriptions [subscriptionCount]subscription
 	// pushed is the latest authentic record that a notification has named, or nil.
@@ -72,10 +75,10 @@ type listenerState struct {
 func (w *watch) stop() {
 	w.cancelPoll.Stop()
 	w.cancelExpiry.Stop()
-	w.set.due = slices.DeleteFunc(w.set.due, func(other *watch) bool { return other == w })
+	w.isDue, w.isFresh = false, false
 	if w.cancelRead != nil {
 		w.cancelRead()
-		w.endRead()
+		w.set.endRead(w)
 	}
 	w.endSubscriptions()
 }
@@ -91,25 +94,14 @@ func (w *watch) schedulePoll(delay time.Duration) {
 func (w *watch) poll() {
 	if w.cancelPoll = nil; w.cancelRead != nil {
 		w.schedulePoll(minPollDelay)
-	} else if !slices.Contains(w.set.due, w) {
-		w.set.due = append(w.set.due, w)
+	} else if !w.isDue {
+		w.isDue = true
+		w.set.enqueueRead(w)
 		w.set.startDueReads()
 	}
 }
 
-func (w *watch) endRead() {
-	w.cancelRead = nil
-	w.set.readCount--
-	if w.set.rangeReadCounts[w.readPrefix]--; w.set.rangeReadCounts[w.readPrefix] == 0 {
-		delete(w.set.rangeReadCounts, w.readPrefix)
-	}
-	w.set.endedReadCount++
-	w.set.startDueReads()
-}
-
 func (w *watch) startRead() {
-	w.set.readCount++
-	w.set.rangeReadCounts[w.readPrefix]++
 	var ignored record.Version
 	if w.unconfirmedCount > 1 {
 		// A write in progress would be confirmed by now. One holder of a failed write must not hide older versions.
@@ -117,14 +109,14 @@ func (w *watch) startRead() {
 	}
 	listeners, requestedAt := slices.Clone(w.listeners), w.set.env.Now()
 	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
-		w.hasReadFailed = result.Err != nil
-		w.endRead()
+		w.set.countOutcome(w.readRange, result.Err == nil)
+		w.set.endRead(w)
 		switch isAccepted := w.reviewResult(result, isConfirmed); {
 		case isAccepted:
 			for _, l := range listeners {
 				l.hasRead = true
 			}
-			w.markVerified(requestedAt)
+			w.verifiedAt = max(w.verifiedAt, requestedAt)
 			w.accept(result, isConfirmed)
 		case result.Err != nil && ignored.Sequence == 0:
 			w.reportError(result.Err)
@@ -174,7 +166,7 @@ func (w *watch) reviewResult(result Result, isConfirmed bool) (isAccepted bool) 
 // accept makes result the state of the key.
 func (w *watch) accept(result Result, isConfirmed bool) {
 	if !w.isFresh {
-		w.renewSubscriptions(0)
+		w.renewSubscriptions()
 	}
 	w.set.reader.Remember(result, isConfirmed)
 	version := result.getVersion()

@@ -12,10 +12,6 @@ import (
 const (
 	// getTimeout is long enough that an unavailable get shows a missing quorum, not a slow machine.
 	getTimeout = 30 * time.Second
-	// watchReadTimeout is the fixed timeout of each read of a watch.
-	watchReadTimeout = 10 * time.Second
-	// slowGetDuration is the limit of P5. A longer get on loopback shows saturated processors.
-	slowGetDuration = 2 * time.Second
 )
 
 type outcome string
@@ -177,26 +173,9 @@ func (h history) checkOutcome(o operation, report reportFunc) {
 		report("P4", "answered while less than a majority was reachable")
 	case o.IsAudit && !o.isAnswer():
 		report("P2", "the key is unreadable after the last fault")
-	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage && (!h.overlapsSlowGet(o) || !h.isResumedInTime(o)):
+	case !o.IsWrite && o.Outcome == outcomeUnavailable && !overlapsOutage:
 		report("P6", "unavailable with at most f faulty members")
 	}
-}
-
-// overlapsSlowGet reports whether o is an event whose failed read overlapped a slow get of the same daemon.
-func (h history) overlapsSlowGet(o operation) bool {
-	failedRead := interval{o.End - watchReadTimeout, o.End}
-	return o.IsEvent && slices.ContainsFunc(h.Operations, func(get operation) bool {
-		return !get.IsEvent && !get.IsWrite && get.End-get.Start > slowGetDuration && get.overlapsInterval(failedRead) && get.getPeerName() == o.getPeerName()
-	})
-}
-
-// isResumedInTime reports whether o is an event after which its daemon delivered the state again within
-// getTimeout of the start of the failed read. So a watch has as much time as a get.
-func (h history) isResumedInTime(o operation) bool {
-	deadline := o.End - watchReadTimeout + getTimeout
-	return o.IsEvent && slices.ContainsFunc(h.Operations, func(other operation) bool {
-		return other.IsEvent && other.isAnswer() && other.Name == o.Name && other.getPeerName() == o.getPeerName() && o.End < other.End && other.End <= deadline
-	})
 }
 
 // checkAuthenticity checks that the record of a successful operation is one that the owner sent.

@@ -83,12 +83,6 @@ func (h *history) interruptWatch() {
 	h.convertToEvents(getOfSecond, getOfUnknown, otherClientGet)
 }
 
-// addSlowGet adds a get of client that takes 3 s, and ends with the "unavailable" of interruptWatch.
-func (h *history) addSlowGet(client string) {
-	end := h.Operations[getOfUnknown].End
-	h.Operations = append(h.Operations, operation{Client: client, Name: "other", Outcome: outcomeNotFound, Start: end - 3*time.Second, End: end})
-}
-
 func (h *history) setSequence(index int, sequence uint64) {
 	o := &h.Operations[index]
 	o.Version.Sequence = sequence
@@ -155,10 +149,6 @@ func TestCheckerAcceptsValidHistories(t *testing.T) {
 	h.interruptWatch()
 	assert.Empty(t, checkHistory(h), "a watch repeats its state after an interruption")
 
-	h.Outages = nil
-	h.addSlowGet("stream")
-	assert.Empty(t, checkHistory(h), "a watch of a saturated daemon may take as long as a get")
-
 	h = buildValidHistory()
 	h.revokeKey()
 	assert.Empty(t, checkHistory(h), "a key may be revoked")
@@ -201,20 +191,9 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 			h.setFailure(getOfSecond, outcomeUnavailable)
 			h.isolatePeer("b", getOfSecond)
 		}},
-		{"P6", "watch is briefly unavailable while its daemon has no slow get", func(h *history) {
+		{"P6", "watch is briefly unavailable outside an outage", func(h *history) {
 			h.interruptWatch()
-			h.addSlowGet("another daemon")
 			h.Outages = nil
-		}},
-		{"P6", "watch stays unavailable", func(h *history) {
-			h.interruptWatch()
-			h.addSlowGet("stream")
-			h.Outages, h.Operations[otherClientGet].Client = nil, "another stream"
-		}},
-		{"P6", "watch resumes later than a get may take", func(h *history) {
-			h.interruptWatch()
-			h.addSlowGet("stream")
-			h.Outages, h.Operations[otherClientGet].End = nil, h.Operations[getOfUnknown].End+21*time.Second
 		}},
 		{"P7", "one client goes back", func(h *history) { h.Operations[otherClientGet].Client = "a" }},
 		{"expiry", "value after its expiry", func(h *history) { h.setExpiry(45) }},

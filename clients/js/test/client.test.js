@@ -76,7 +76,7 @@ test("writes in an account until the device is revoked", async () => {
 });
 
 test("reports each address beyond the limit of watches", async () => {
-  const addresses = Array.from({ length: 1030 }, (_, index) => `self/watched${index}`);
+  const addresses = Array.from({ length: 8198 }, (_, index) => `self/watched${index}`);
   const outcomes = [];
   for await (const { outcome } of reader.watch(addresses)) if (outcomes.push(outcome) === addresses.length) break;
   assert.equal(outcomes.filter((outcome) => outcome === "quota").length, 6);

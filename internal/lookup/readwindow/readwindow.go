@@ -16,7 +16,7 @@ const (
 	// MaxReads is the number of reads that a client runs at once.
 	MaxReads = 256
 	// MaxRangeReads of them may be in one range, so that a range without a quorum cannot delay the others.
-	MaxRangeReads = 40
+	MaxRangeReads = 192
 	// maxRangeWrites exceeds the writes that the write queue starts in one range.
 	maxRangeWrites = 1024
 	// maxRanges limits the ranges whose windows a client remembers.

@@ -41,7 +41,7 @@ func delayReply(c *Colluder, request *rpc.Request, reply message.Message) bool {
 // ignoreClient takes part in the group protocol and ignores reads, writes and route requests.
 func ignoreClient(_ *Colluder, request *rpc.Request, _ message.Message) bool {
 	switch request.Message.(type) {
-	case message.Query, *message.SharedRead, *message.Subscribe, *message.WatchCheck, *message.RouteRequest:
+	case message.Query, *message.SharedRead, *message.Subscribe, *message.RouteRequest:
 		return true
 	}
 	return false

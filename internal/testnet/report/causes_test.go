@@ -39,7 +39,6 @@ func TestCausesFollowTheRegisteredMessageTypes(t *testing.T) {
 	otherTypes := []string{
 		"busy", "network_revision", "key_filter", "key_filter_request", "load", "load_reply",
 		"subscribe", "subscribe_reply", "write_stored", "notification", "notification_ack",
-		"watch_check", "watch_check_reply",
 	}
 	typeNames := []string{"relay", "tunnel", "validation"}
 	registration := regexp.MustCompile(`register\[\w+\]\(\d+, "(\w+)", (\w+)\)`)
