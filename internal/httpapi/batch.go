@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"time"
 
 	"pollen.example/pollen"
 )
@@ -17,13 +16,9 @@ const (
 	maxBatchBodySize = 2 << 20
 	// maxRunningAddresses limits the memory of all lookup requests, whose results wait for their clients.
 	maxRunningAddresses = 16 * maxBatchSize
-	// watchSlotTimeout gives the server time to notice the end of a stream that a new watch replaces.
-	watchSlotTimeout = 3 * time.Second
-	// keepAliveInterval separates the comments that reveal a dead event stream.
-	keepAliveInterval = 15 * time.Second
 )
 
-// parseAddresses returns up to limit addresses in the query of a GET, or else in the JSON body.
+// parseAddresses returns up to limit addresses in the query of a GET, or else in the JSON body. Only a watch with an id may have none.
 func (a *peerAPI) parseAddresses(r *http.Request, limit int) ([]pollen.Address, error) {
 	var request struct {
 		Addresses []string `json:"addresses"`
@@ -33,14 +28,18 @@ func (a *peerAPI) parseAddresses(r *http.Request, limit int) ([]pollen.Address, 
 	} else if err := ReadJSON(r, maxBatchBodySize, &request); err != nil {
 		return nil, err
 	}
-	if count := len(request.Addresses); count == 0 || count > limit {
+	if count := len(request.Addresses); count == 0 && !r.URL.Query().Has("id") || count > limit {
 		return nil, newBadRequest("the request has %d addresses, expected 1 to %d", count, limit)
 	}
-	addresses := make([]pollen.Address, len(request.Addresses))
-	for index, text := range request.Addresses {
+	return a.parseAddressList("addresses", request.Addresses)
+}
+
+func (a *peerAPI) parseAddressList(field string, texts []string) ([]pollen.Address, error) {
+	addresses := make([]pollen.Address, len(texts))
+	for index, text := range texts {
 		var err error
 		if addresses[index], err = a.parseAddress(text); err != nil {
-			return nil, fmt.Errorf("addresses[%d]: %w", index, err)
+			return nil, fmt.Errorf("%s[%d]: %w", field, index, err)
 		}
 	}
 	return addresses, nil
@@ -89,61 +88,4 @@ func writeResults(w io.Writer, results []pollen.Result) error {
 	}
 	_, err := io.WriteString(w, "]}\n")
 	return err
-}
-
-func (a *peerAPI) watchRecords(w http.ResponseWriter, r *http.Request) error {
-	addresses, err := a.parseAddresses(r, maxRunningAddresses)
-	if err != nil {
-		return err
-	}
-	return serveWatch(a, w, r, len(addresses), func() (<-chan pollen.Result, error) { return a.client.Watch(r.Context(), addresses...) })
-}
-
-// serveWatch answers with the events of the watch that start begins, which counts as addressCount addresses.
-func serveWatch[T any](a *peerAPI, w http.ResponseWriter, r *http.Request, addressCount int, start func() (<-chan T, error)) error {
-	acquireContext, cancel := context.WithTimeout(r.Context(), watchSlotTimeout)
-	defer cancel()
-	partial, err := parseChoice(r, "partial", "false", "true")
-	if err != nil {
-		return err
-	}
-	slotCount := int64(min(addressCount, pollen.MaxWatches))
-	isAcquired := acquireSlots(acquireContext, w, a.watchSlots, slotCount) == nil
-	if isAcquired {
-		defer a.watchSlots.Release(slotCount)
-	}
-	if partial == "false" && (!isAcquired || addressCount > pollen.MaxWatches) {
-		return NewProblem(http.StatusTooManyRequests, "quota", "open watches would exceed the limit of %d addresses", pollen.MaxWatches)
-	}
-	results, err := start()
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "text/event-stream")
-	if r.Method != http.MethodHead {
-		streamResults(w, results)
-	}
-	return nil
-}
-
-// streamResults writes server-sent events until results is closed or the client has gone.
-func streamResults[T any](w http.ResponseWriter, results <-chan T) {
-	controller := http.NewResponseController(w)
-	err := controller.SetReadDeadline(time.Time{})
-	keepAlive := time.NewTicker(keepAliveInterval)
-	defer keepAlive.Stop()
-	for err == nil && controller.Flush() == nil {
-		select {
-		case result, isOpen := <-results:
-			if !isOpen {
-				return
-			}
-			var data []byte
-			if data, err = json.Marshal(result); err == nil {
-				_, err = fmt.Fprintf(w, "data: %s\n\n", data)
-			}
-		case <-keepAlive.C:
-			_, err = fmt.Fprint(w, ": keep-alive\n\n")
-		}
-	}
 }

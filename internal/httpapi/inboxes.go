@@ -74,5 +74,14 @@ func (a *peerAPI) watchInbox(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return serveWatch(a, w, r, 1, func() (<-chan pollen.InboxResult, error) { return a.client.WatchInbox(r.Context(), address) })
+	quota, err := a.openQuota(w, r, 1)
+	if err != nil {
+		return err
+	}
+	defer quota.release()
+	results, err := a.client.WatchInbox(r.Context(), address)
+	if err == nil {
+		streamResults(w, r, results)
+	}
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,8 @@ type peerAPI struct {
 	key *pollen.Key
 	// watchSlots and batchSlots count the addresses of the requests in progress.
 	watchSlots, batchSlots *semaphore.Weighted
+	// runningWatches holds a *runningWatch for each id.
+	runningWatches sync.Map
 }
 
 // PeerStatus is the body of a peer's /v1/status.
@@ -82,8 +85,9 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 		newTimedRoute(http.MethodGet, "/v1/inbox-tickets/self/{name}", a.issueTicket, "label"),
 		{Method: http.MethodGet, Path: "/v1/inbox-events/{owner}/{name}", Parameters: []string{"partial"}, Handler: a.watchInbox},
 		a.newBatchRoute(),
-		{Method: http.MethodGet, Path: "/v1/watch", Parameters: []string{"address", "partial"}, Handler: a.watchRecords},
-		{Method: http.MethodPost, Path: "/v1/watch", Parameters: []string{"partial"}, Handler: a.watchRecords},
+		{Method: http.MethodGet, Path: "/v1/watch", Parameters: []string{"address", "partial", "id"}, Handler: a.watchRecords},
+		{Method: http.MethodPost, Path: "/v1/watch", Parameters: []string{"partial", "id"}, Handler: a.watchRecords},
+		newTimedRoute(http.MethodPost, "/v1/watch/{id}", a.changeWatch),
 		{Method: http.MethodGet, Path: "/v1/status", Handler: a.getStatus},
 		{Method: http.MethodPost, Path: "/v1/settings", Parameters: []string{"role", "upload_limit"}, Handler: a.changeSettings},
 		{Method: http.MethodGet, Path: "/v1/openapi.json", Handler: getOpenAPIDocument},

@@ -229,8 +229,8 @@ func (a *apiTest) testBatch(t *testing.T) {
 
 func (a *apiTest) testWatch(t *testing.T) {
 	for method, request := range map[string]call{
-		"GET":  {operation: "watchByQuery", target: "/v1/watch?timeout=1m&address=self/GET"},
-		"POST": {operation: "watchByBody", target: "/v1/watch?timeout=1m", body: encodeAddresses(t, "self/POST")},
+		"GET":  {operation: "watchByQuery", target: "/v1/watch?timeout=1m&address=self/GET&id=GET"},
+		"POST": {operation: "watchByBody", target: "/v1/watch?timeout=1m&id=POST", body: encodeAddresses(t, "self/POST")},
 	} {
 		header, body := a.open(t, method, request, 200)
 		require.Equal(t, "text/event-stream", header.Get("Content-Type"))
@@ -247,7 +247,19 @@ func (a *apiTest) testWatch(t *testing.T) {
 		require.Equal(t, "not_found", readEvent().Outcome)
 		a.expect(t, 200, newPut(method, "online"))
 		require.Equal(t, "online", string(readEvent().Record.Value))
+
+		a.expect(t, 400, request)
+		change := call{operation: "changeWatch", target: "/v1/watch/" + method, body: fmt.Sprintf(`{"add": ["self/added"], "remove": ["self/%s"]}`, method)}
+		require.JSONEq(t, `{"address_count": 1}`, a.expect(t, 200, change).body)
+		a.expect(t, 200, newPut(method, "not delivered"))
+		require.Equal(t, "not_found", readEvent().Outcome)
+		change.body = `{"add": [` + strings.Repeat(`"self/a", `, pollen.MaxWatches) + `"self/a"], "remove": ["self/added"]}`
+		a.expect(t, 429, change)
+		change.body = `{"add": ["self/other"]}`
+		require.JSONEq(t, `{"address_count": 2}`, a.expect(t, 200, change).body)
+		require.Equal(t, "not_found", readEvent().Outcome)
 	}
+	a.expect(t, 404, call{operation: "changeWatch", target: "/v1/watch/unknown", body: "{}"})
 	large := call{"watchByBody", "/v1/watch", encodeAddresses(t, slices.Repeat([]string{"self/a"}, pollen.MaxWatches/2)...), nil}
 	a.open(t, "POST", large, 200)
 	a.expect(t, 429, large)

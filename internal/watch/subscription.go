@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ratelimit"
@@ -156,11 +157,16 @@ func (s *subscription) handleFailure() {
 	s.scheduleRetry(minPollDelay, func() bool { return true })
 	switch {
 	case w.set.isSilent():
-	case s.failureCount == routeFailureCount:
+	case s.failureCount == routeFailureCount && !w.set.isRouteConfirmed(w.key):
 		w.set.router.Resolve(w.key, true, func(*ring.Proof, error) {})
 	case s.failureCount == readFailureCount:
 		w.schedulePoll(0)
 	}
+}
+
+func (s *Set) isRouteConfirmed(key keyspace.Key) bool {
+	route := s.router.FindRoute(key)
+	return route != nil && route.HasQuorumSince(s.env.Now()-minPollInterval)
 }
 
 // scheduleRetry renews s after a backoff from minDelay, at another member if isMemberAtFault is true by then.

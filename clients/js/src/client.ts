@@ -30,7 +30,7 @@ import {
 import type { Result, ResultJson, VerifiedRecord } from "./result.js";
 import type { PeerStatus } from "./status.js";
 import { type Change, runUpdate } from "./update.js";
-import { ChangeFilter, streamResults } from "./watch.js";
+import { type WatchContext, Watcher } from "./watch.js";
 import { type Expiry, type Write, Writer, encodeExpiry } from "./writer.js";
 
 /** The limit of the HTTP API on the addresses of one request. */
@@ -293,15 +293,18 @@ export class PollenClient {
    * version that the watch has yielded, which is possible only if its write was not saved.
    */
   async *watch(addresses: string[], { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<Result, void> {
-    const filter = new ChangeFilter();
-    const normalized = addresses.map((address) => this.#normalizeAddress(address));
-    const request: ApiRequest = { method: "POST", path: "/v1/watch", body: JSON.stringify({ addresses: normalized }) };
-    const describeOutage = (detail: string) =>
-      normalized.map((address) => ({ address, outcome: "unavailable", detail }) as ResultJson);
-    for await (const json of streamResults(this.#connection, request, describeOutage, signal)) {
-      const result = this.#verifyResult(json.address, json);
-      if (filter.admitResult(result)) yield result;
-    }
+    if (addresses.length === 0) throw new PollenError("invalid", "addresses is empty, expected at least one");
+    yield* this.createWatcher(addresses, { signal });
+  }
+
+  /** Returns a watch to which add and remove apply while it runs. It may start without addresses, and otherwise follows watch. */
+  createWatcher(addresses: string[] = [], { signal }: Pick<RequestOptions, "signal"> = {}): Watcher {
+    const context: WatchContext = {
+      connection: this.#connection,
+      normalizeAddress: (address) => this.#normalizeAddress(address),
+      verifyResult: (json) => this.#verifyResult(json.address, json),
+    };
+    return new Watcher(context, addresses, signal);
   }
 
   /** Saves the inbox name of the peer's owner, to which anyone can append. An existing inbox keeps its entries and gets the limits. */

@@ -1,6 +1,6 @@
 import type { Connection } from "./connection.js";
 import type { RequestOptions } from "./deadline.js";
-import { streamResults } from "./watch.js";
+import { openEventStream, streamResults } from "./watch.js";
 
 export const MAX_ENTRY_SIZE = 1024;
 /** The number of ids in one request. */
@@ -46,7 +46,8 @@ export async function* streamInbox(
 ): AsyncGenerator<InboxResult, void> {
   const describeOutage = (detail: string): InboxState<EntryJson>[] => [{ outcome: "unavailable", detail }];
   let previousSummary: string | undefined;
-  for await (const state of streamResults(connection, { method: "GET", path }, describeOutage, signal)) {
+  const openStream = () => openEventStream<InboxState<EntryJson>>(connection, { method: "GET", path }, signal);
+  for await (const state of streamResults(openStream, describeOutage, signal)) {
     const summary = state.outcome === "ok" ? state.entries.map(({ id }) => id).join() : state.outcome;
     if (summary !== previousSummary) yield state.outcome === "ok" ? { ...state, entries: decodeEntries(state.entries) } : state;
     previousSummary = summary;

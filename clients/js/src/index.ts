@@ -39,3 +39,4 @@ export { spawnPeer } from "./spawn.js";
 export type { SpawnOptions, SpawnedPeer } from "./spawn.js";
 export type { PeerStatus } from "./status.js";
 export type { Change } from "./update.js";
+export type { Watcher } from "./watch.js";

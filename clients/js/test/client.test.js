@@ -82,6 +82,23 @@ test("reports each address beyond the limit of watches", async () => {
   assert.equal(outcomes.filter((outcome) => outcome === "quota").length, 6);
 });
 
+test("adds and removes addresses while a watch runs", async () => {
+  const [first, second, third] = ["first", "second", "third"].map((name) => `${writer.owner}/${name} watched`);
+  const watcher = reader.createWatcher();
+  const results = watcher[Symbol.asyncIterator]();
+  const pending = results.next();
+  watcher.add([first]); // The peer may not have the request for events yet.
+  assert.equal((await pending).value?.address, first);
+  assert.throws(() => watcher.add([third, "no owner"]));
+  await writer.put("first watched", "unread");
+  watcher.remove([first]);
+  watcher.add([second]);
+  assert.equal((await results.next()).value?.address, second);
+  watcher.add([first, second]);
+  assert.equal((await results.next()).value?.record?.value.toString(), "unread");
+  await results.return();
+});
+
 test("spawns a peer that exits with its process", async () => {
   const options = {
     network: networkFlags[1],
