@@ -18,21 +18,23 @@ const (
 	// these utilizations, where the alternative is a longer wait for the processors.
 	BusyHold                         = 250 * time.Millisecond
 	highUtilization, fullUtilization = 0.75, 0.95
+	// minHold is the shortest wait that saves enough rounds to pay for the detour to a pooled leader.
+	minHold = 130 * time.Millisecond
 	// viewMargin is the utilization by which the view of a leader may exceed that of an entry.
 	viewMargin = 0.1
 	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization. The hold
-	// reaches BusyHold at busyUtilization, well before queues grow.
-	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.4
+	// reaches BusyHold at busyUtilization, before queues grow.
+	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.6
 	// The hold also rises between these utilizations of the leader's uplink. The leader accepts fewer reads above targetUpload.
-	idleUpload, busyUpload, targetUpload = 0.1, 0.35, 0.7
+	idleUpload, busyUpload, targetUpload = 0.3, 0.6, 0.7
 	// Between these utilizations of its uplink, an entry stops leading near reads.
 	minNearUpload, maxNearUpload = 0.4, 0.55
 	// memberCost is in bytes, and includes the replies to the client. demandWindow is the time constant of the demand.
 	memberCost, demandWindow = 170, 4 * time.Second
 	// entryShare is the part of the reads of a group that its busiest entry gets.
 	entryShare = 0.45
-	// reportLifetime is how long the reports of one round stand for the group.
-	reportLifetime = time.Minute
+	// The reports of one round stand for the group for reportLifetime, but show an overload only for overloadLifetime.
+	reportLifetime, overloadLifetime = time.Minute, 5 * time.Second
 	// The accepted share changes once in shareInterval. At minShare a leader accepts nothing, because its rounds would be too small.
 	shareInterval, minShare = 250 * time.Millisecond, 0.1
 	// maxLeaderQueue is the upload queue at which a leader declines every read.
@@ -68,8 +70,11 @@ func (s *Server) addReports(percents []uint8) {
 
 // getGroupUtilization falls back on the local processor. If that wrongly seems idle, the peer leads a round, and gets reports.
 func (s *Server) getGroupUtilization() float64 {
-	if env.IsRecent(s.load.reportedAt, s.env.Now(), reportLifetime) {
-		return s.load.groupUtilization
+	switch l, now := &s.load, s.env.Now(); {
+	case env.IsRecent(l.reportedAt, now, overloadLifetime):
+		return l.groupUtilization
+	case env.IsRecent(l.reportedAt, now, reportLifetime):
+		return min(l.groupUtilization, max(busyUtilization, s.env.GetProcessorUtilization()))
 	}
 	return s.env.GetProcessorUtilization()
 }
@@ -113,9 +118,9 @@ func (s *Server) getDemand() float64 {
 
 // computeHold returns how long a pooled read waits for others.
 func (s *Server) computeHold() time.Duration {
-	ofGroup := computeRamp(max(s.getGroupUtilization(), s.getDemand()), idleUtilization, busyUtilization)
+	ofGroup := computeRamp(max(s.getGroupUtilization(), s.getDemand()), pooledUtilization, busyUtilization)
 	ofUplink := computeRamp(s.transport.GetUploadUtilization(), idleUpload, busyUpload)
-	return time.Duration(max(ofGroup, ofUplink)*float64(BusyHold)) + computeExtraHold(s.getGroupUtilization())
+	return minHold + time.Duration(max(ofGroup, ofUplink)*float64(BusyHold-minHold)) + computeExtraHold(s.getGroupUtilization())
 }
 
 func computeExtraHold(utilization float64) time.Duration {

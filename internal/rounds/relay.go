@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -73,10 +74,14 @@ func (s *Server) computeDueTime(r *relay, roundTime time.Duration) time.Duration
 // repeatRelay makes a leader whose result was lost send it again. The leader is late only if a third member answers a ping
 // in the meantime, or else the cause is a queue that a further round would prolong.
 func (s *Server) repeatRelay(r *relay) {
+	config, sentAt := r.read.config, s.env.Now()
+	if s.rateCandidates(config)[r.slot] == suspected && r.read.result == nil {
+		s.leadRead(r.read, 0)
+		return
+	}
 	if r.isPooled && !env.TryStartInterval(s.env, &s.openPeer(r.leader).asLeader.repeatedAt, s.computeHoldLimit()) {
 		return
 	}
-	config, sentAt := r.read.config, s.env.Now()
 	s.sendRelay(r)
 	r.isRepeated = true
 	awaitResult := func(pingTime time.Duration) {
@@ -215,6 +220,20 @@ func (s *Server) handleFailure(r *relay, weight float64) {
 	}
 	r.isLate = true
 	if state := s.countFailure(r, weight); r.read.result == nil && state.score >= suspectScore {
+		s.takeOverReads(r.leader)
+	}
+}
+
+// takeOverReads starts a local round for all reads that wait for leader.
+func (s *Server) takeOverReads(leader identity.ID) {
+	var waiting []*relay
+	for _, r := range s.relayed {
+		if r.leader == leader && r.read.result == nil {
+			waiting = append(waiting, r)
+		}
+	}
+	slices.SortFunc(waiting, func(a, b *relay) int { return cmp.Or(cmp.Compare(a.sentAt, b.sentAt), bytes.Compare(a.id[:], b.id[:])) })
+	for _, r := range waiting {
 		s.leadRead(r.read, 0)
 	}
 }

@@ -333,3 +333,13 @@ func TestKeyWithoutAQuorumDelaysNoOtherReadOfItsRound(t *testing.T) {
 	latencies, _ := g.runReads(1, 0)
 	require.Less(t, latencies[0], maxIdleLatency+rounds.BusyHold)
 }
+
+func TestEntryTakesOverAllReadsOfASilentLeader(t *testing.T) {
+	g := startGroup(t)
+	setUtilization(g.members, 0.5)
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	leader := slices.IndexFunc(g.members, func(p *static.Peer) bool { return static.CountSent([]*static.Peer{p}, "round") > 0 })
+	static.KillPeers(g.members[leader : leader+1])
+	latencies, _ := g.runReads(12, 50*time.Millisecond)
+	require.Less(t, slices.Max(latencies), 1200*time.Millisecond)
+}

@@ -365,7 +365,7 @@ func (d *delegation) replaceEntries() {
 	}
 	for _, e := range d.entries {
 		switch {
-		case e.hasWithheld && (d.findLowestHold() == 0 || d.isSingleWithoutRoute()):
+		case e.hasWithheld && (!d.isHeld() || d.isSingleWithoutRoute()):
 		case e.isWorking() || e.isRefused:
 			missingCount--
 		case mayBeDistant && e.answeredAt == 0 && !d.isKnownStranger(e):

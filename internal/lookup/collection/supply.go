@@ -29,16 +29,15 @@ func (d *delegation) requestSupplies() {
 	slices.SortStableFunc(sources, func(a, b *entryExchange) int {
 		return cmp.Or(cmp.Compare(a.supplyCount, b.supplyCount), cmp.Compare(a.answeredAt, b.answeredAt))
 	})
-	// A held read has the time to ask one entry after another.
-	count, hold := 2, d.findLowestHold()
-	if d.supplyWait == nil || hold > 0 || d.collector.transport.GetLoadDelay() > rpc.TimeoutMargin {
+	count := 2
+	if d.supplyWait == nil || d.isHeld() || d.collector.transport.GetLoadDelay() > rpc.TimeoutMargin {
 		count = 1
 	}
 	sources = sources[:min(count, len(sources))]
 	if len(sources) == 0 {
 		return
 	}
-	d.supplyWait = d.hedger.Add(d.estimateReplyTime(sources[len(sources)-1]) + max(hold/2-d.slack, 0))
+	d.supplyWait = d.hedger.Add(d.estimateReplyTime(sources[len(sources)-1]))
 	for _, e := range sources {
 		if e.supplyCount++; d.needsRoute(e) {
 			d.requestRoute(e, new(e.ref))
@@ -47,6 +46,11 @@ func (d *delegation) requestSupplies() {
 			d.askEntry(e, true)
 		}
 	}
+}
+
+// isHeld reports whether the read probably waits for its round, which leaves the time to ask one entry after another.
+func (d *delegation) isHeld() bool {
+	return d.findLowestHold() > 0 && !slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.resultCount > 0 })
 }
 
 func (d *delegation) findLowestHold() time.Duration {
