@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -33,14 +34,18 @@ func TestRunAnswersEveryLookupWithTheDirectory(t *testing.T) {
 	assert.ErrorContains(t, err, "power of two")
 }
 
-func TestLookupInAnIdleGroupTakesOneRound(t *testing.T) {
+func TestKnownBugLookupNeedsMoreDatagramsThanAGroupHasMembers(t *testing.T) {
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
-	// A faulty leader causes a second round.
-	s.Attack.Share = 0
 	result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
 	require.NoError(t, err)
 	assert.InDelta(t, 1, float64(result.Steady.SuccessShare), 0)
+	knownbug.ExpectMiss(t, "datagrams for each lookup", float64(result.Steady.Datagrams), float64(s.Pollen.GroupSize-1), 230)
+
+	// A faulty leader causes a second round.
+	s.Attack.Share = 0
+	result, err = Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
+	require.NoError(t, err)
 	assert.Less(t, float64(result.Steady.Datagrams), float64(2*s.Pollen.GroupSize))
 }
 
