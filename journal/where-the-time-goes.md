@@ -60,3 +60,7 @@ The overload policy measures how long a datagram waits in its process's socket. 
 - With 200 peers on four such machines, 60% busy, every one of the slowest 1% was a login, at 7.7 s. A login gets one process's share of the core.
 - Past 256 machines, the first packet between two machines after half a minute of silence is delayed. On the idle cluster a round trip then took 26 ms instead of 2 (medians of 288; p99 59 and 14).
 - Wrong guess: we expected some slow machines to decide the tail. In every busy phase the worst tenth had the same signature speed as the rest, within 2%.
+
+## After shared rounds
+
+The question for the second run: do shared rounds, the directory and the new limits on retries prevent that collapse at the same size? Rings of 2,000 peers cannot say, because they keep every route and load no bootstrap peer.
