@@ -143,12 +143,12 @@ func TestConditionalWritesThroughOnePeerLoseNoUpdate(t *testing.T) {
 func TestConditionalWritesOfTwoExternalSignersLoseNoUpdate(t *testing.T) {
 	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
-	statuses := a.putIfMatch(t, 2)
-	// Nearly every round shows the race.
-	for round := 0; round < 200 && statuses[1] != 200; round++ {
-		statuses = a.putIfMatch(t, 2)
+	// Nearly every round shows the race. A loser gets 409 if the other peer's write began with a higher sequence.
+	for range 200 {
+		statuses := a.putIfMatch(t, 2)
+		require.Equal(t, 200, statuses[0], "no write succeeded: %v", statuses)
+		require.Subset(t, []int{409, 412}, statuses[1:], "two writes of one version succeeded, or one failed")
 	}
-	require.Equal(t, 412, statuses[1], "two writes of one version succeeded")
 }
 
 func TestExpiredSignedRecordIsRefusedOnlyOnRequest(t *testing.T) {
