@@ -43,7 +43,7 @@ func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "0"))
+	checkOverload(t, buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "time.Duration(0)"))
 }
 
 // checkOverload expects the product to pass an overload, and mutant to collapse. The speed of the

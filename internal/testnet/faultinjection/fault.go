@@ -202,11 +202,11 @@ func (r *run) restoreOldDisk() bool {
 	if m == nil || r.isGrowing || m.oldImage == nil || !isWithinLimit && r.network.Now() < faultDuration-2*heartbeat {
 		return false
 	}
+	r.monitor.Sweep() // The new fault must excuse nothing that happened before it.
 	r.crash(m)
 	m.disk.Restore(*m.oldImage)
 	r.start(m)
 	r.oldDiskCount++
-	r.monitor.Sweep()
 	r.monitor.MarkOldDisk(m.id)
 	return true
 }

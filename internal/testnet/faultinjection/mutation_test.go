@@ -3,9 +3,12 @@
 package faultinjection_test
 
 import (
+	"bufio"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,12 +30,34 @@ func runMutated(t *testing.T, bug mutation, subcommand string, arguments ...stri
 func TestCampaignFindsMutations(t *testing.T) {
 	for _, bug := range campaignMutations {
 		t.Run(bug.name, func(t *testing.T) {
-			output := runMutated(t, bug, "run", "./cmd/pollen-testnet", "campaign", "--fail-fast", "--seeds", maxSeedCount)
-			finding := regexp.MustCompile(`violation at .*(` + bug.expectedFailure + `).*\n.*--seed \d+`).FindString(output)
-			require.NotEmpty(t, finding, output)
-			t.Log(finding)
+			executable := filepath.Join(t.TempDir(), "mutant")
+			build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeOverlay(t, bug), "-o", executable, "./cmd/pollen-testnet")
+			build.Dir = moduleRoot
+			output, err := build.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			t.Log(findViolation(t, executable, bug.expectedFailure))
 		})
 	}
+}
+
+// findViolation runs the campaign until it reports the expected violation. A planted bug may cause others first.
+func findViolation(t *testing.T, executable, expected string) string {
+	t.Helper()
+	campaign := exec.CommandContext(t.Context(), executable, "campaign", "--seeds", maxSeedCount)
+	output, err := campaign.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, campaign.Start())
+	t.Cleanup(func() { _ = campaign.Wait() }) // The end of the test's context kills it.
+	pattern := regexp.MustCompile(`violation at .*(` + expected + `)`)
+	var lines []string
+	for scanner := bufio.NewScanner(output); scanner.Scan(); {
+		if pattern.MatchString(scanner.Text()) {
+			return scanner.Text()
+		}
+		lines = append(lines, scanner.Text())
+	}
+	require.FailNow(t, "no seed has the expected violation", "%s", strings.Join(lines, "\n"))
+	return ""
 }
 
 func TestScriptsFindMutations(t *testing.T) {
