@@ -60,3 +60,12 @@ so they missed probes, and the supervisors reported outages. No group had a list
 
 At the end 97.8% of the peers were registered, 551,000 to 590,000 with each supervisor, and each used 4.7 to 5.7 GB. That exceeds the 3.8 GB of a lone supervisor with as many, which holds
 8,192 groups instead of 32,768. Their 0.9 cores and 3 MB/s are only lower bounds.
+
+The same machine completes a run with the request rates of a million peers (`--peers 250000 --speedup 4`, commit 40489ec). Each of the 4,096 groups got its lists in time, and no datagram was dropped.
+
+| Each of ten supervisors | Mean cores | Peak cores | Peak upload | Peak download |
+|---|--:|--:|--:|--:|
+| From the keys alone | 0.8 | 1.4 | 5.6 to 11.1 MB/s | 2.4 MB/s |
+| One stays down in a storm | 0.9 | 1.2 | 3.4 MB/s | 1.2 MB/s |
+
+Three times that would be 2.7 cores, 4.2 at the peak, and up to 33 MB/s. That is an extrapolation, and the bandwidth omits the traffic between supervisors.
