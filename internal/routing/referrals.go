@@ -303,11 +303,12 @@ func (s *referralQueue) addRows(b *referralBatch, from ring.Contact, rows []mess
 		row := slices.MaxFunc(rows, func(a, b message.Row) int {
 			return cmp.Compare(directory.RankPrefix(a.Prefix, target), directory.RankPrefix(b.Prefix, target))
 		})
+		isCloser := q.hopCount == 0 || row.Prefix.CommonLength(target) > q.closest.Prefix.CommonLength(target)
 		if row.Prefix.Contains(q.key) {
 			q.isAnswered = true
 			q.cancelSearch.Stop()
 			q.deliver(row.Entries)
-		} else if b.isOpen(q) && q.hopCount < maxEntryHops {
+		} else if b.isOpen(q) && q.hopCount < maxEntryHops && isCloser {
 			q.trace.Emit(tracing.Route, from.ID, "hop to %s", row.Prefix)
 			q.closest, q.hopCount = row, q.hopCount+1
 			s.add(q)

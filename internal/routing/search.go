@@ -29,6 +29,8 @@ const (
 	// maxPaths and maxHops bound the requests of one search.
 	maxPaths = 12
 	maxHops  = 6
+	// maxPaddedSearches limits the simultaneous searches that spend 1 kB of upload to save a round trip.
+	maxPaddedSearches = 4
 	// The numbers of members that must know nothing newer to end a refresh, and one in the background.
 	refreshConfirmations    = 6
 	backgroundConfirmations = 2
@@ -269,7 +271,9 @@ func (s *search) fetchRoute(source ring.Contact) {
 	s.fetch, s.asked[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
 	settle := s.router.chargeRequest(source)
-	s.router.requestRoute(source, s.key, nil, s.router.buildFetchOptions(), func(found *Route, err error) {
+	options := s.router.buildFetchOptions()
+	options.SharesDatagram = len(s.router.running) > maxPaddedSearches
+	s.router.requestRoute(source, s.key, nil, options, func(found *Route, err error) {
 		settle(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
 		isFound := found != nil && found.Config.Prefix.Contains(s.key)
