@@ -56,3 +56,44 @@ Of the first three entries, 93% are members. Refreshing every 10 minutes instead
 
 **The attack that mattered** was the simplest. All colluders claim one location, and so are 45% of that region's monitors. We found it only in traces of logins, a quarter of which were twice as slow as the others.
 One distant entry bounds it, whichever locations they claim.
+
+## Results
+
+| Simulated, seeds 1 to 3, `--rate 10 --samples 20 --group-measure 6s` | p50 / p99, ms | First lookup of a new process |
+|---|--:|--:|
+| Before: referrals and forwarding, [160 groups](whole-load.md) | 332–337 / 701–751 | 472–484 / 897–971 |
+| Directory and shared rounds, 1,200 lookups a seed | 209–220 / 433, 855, 474 | 278–288 / 629–699 |
+| 32,768 groups, which is 3 million peers; one seed | 259 / 590 | 326 / 1,170 |
+
+The directory was never measured with the old read alone: that sent its query to three entries, and was not tuned for it. The model's history grew from 30 minutes to two hours, in which
+colluders, who never leave, rise from 17% to about 21% of the monitors. So the later rows face a stronger attack.
+
+Those clients get rows that `replayRow` produces with the product's votes. `scale --clients 4 --warmup 60m --duration 30m` checks that against clients that send the real requests to 4,096 groups (one seed):
+
+| | Members among the first three entries, % | None of them is one, % | Upkeep of a peer |
+|---|--:|--:|--:|
+| Replayed rows | 94 to 96 | 0 to 0.4 | |
+| Real requests | 95 | 0 of 1,035 | 0.6 datagrams and 0.61 kB a second |
+| The half hour from the start of a 20% storm | 84 | 0.8 | 0.96 kB a second |
+
+That counts both directions, and the attack on pages. We had computed 0.17 kB: we forgot that a preference for long terms replaces entries that are still valid, and that each false page is 15 kB.
+A monitor also refreshes 63 routes every 10 minutes, about 0.4 datagrams a second (computed). A client's heap is 7.8 MB, of which routes and rows take about 2.5 MB each (computed).
+
+With 3 million peers a peer holds 71 pages instead of 64. Seven of eight lookups first ask three near peers, which costs 5 datagrams and 45 ms. Beyond 4,096 groups, only the number of sections grows.
+
+## The collapse of a large run
+
+When all paths were slow, searches and their fallback to the bootstrap peers sent 5.5 datagrams per peer-second, and helped to keep 500 machines saturated. A budget now pays for requests with timely replies.
+In a test with 2 s of delay and 30% loss, a peer sends 0.14 requests a second instead of 12.8; a calm one sends 0.18.
+
+## A ring that has just begun
+
+With 3,200 real peers in 128 groups, measured from 5 s after the preload, the p99 was 1.9 s. Of the 270 lookups over 1.5 s, 244 began in the first 10 s. Nobody had a directory yet, so referrals took up to
+three hops, often to the same ignorant peers, and a false one had no true rival. Later, 0.3% were that slow. Routing sent 3.5 datagrams per peer-second while all monitors fetched their neighbours' routes at once.
+
+## Not done
+
+- A proof still grows by 3 kB for each step during a supervisor outage, and every lookup without a cached route fetches all of it. No run has measured rows through a four-hour outage; a test replaces all groups without a supervisor.
+- A process measures its distances once, so a laptop that travels keeps its old location until it restarts.
+- Rows are not saved to disk. After the usual two hours offline, half of their entries would have left.
+- One string for each row instead of each entry would save about 1 MB.
