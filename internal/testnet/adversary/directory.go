@@ -23,6 +23,16 @@ func init() {
 	registerTactic(tactic{strategy: "misroute", name: "false_location", occasion: "registration", onCall: claimSharedLocation})
 }
 
+// ListPageTactics returns the names of the tactics that need a ring of more than one page.
+func ListPageTactics() (names []string) {
+	for _, t := range allTactics {
+		if t.occasion == "page request" {
+			names = append(names, t.name)
+		}
+	}
+	return names
+}
+
 // FalseRowPeriod makes the tactic false_rows falsify every fourth row.
 const FalseRowPeriod = 4
 

@@ -18,7 +18,8 @@ import (
 func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 	slowtest.Skip(t)
 	const seedCount, extraSeedCount, maxSeed = 200, 25, 1000
-	unusedTactics := adversary.ListTactics()
+	// A ring of the campaign has no directory. TestFalsePagesSpoilFewRows of package scale requires those tactics.
+	unusedTactics := slices.DeleteFunc(adversary.ListTactics(), func(name string) bool { return slices.Contains(adversary.ListPageTactics(), name) })
 	runSeeds := func(firstSeed, count uint64) *faultinjection.Summary {
 		summary := faultinjection.Run(t.Context(), faultinjection.Options{
 			FirstSeed: firstSeed, SeedCount: count, WorkerCount: runtime.GOMAXPROCS(0),

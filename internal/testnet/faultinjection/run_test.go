@@ -17,13 +17,19 @@ import (
 )
 
 func TestViolationWithTooManyColludersIsNotAFailure(t *testing.T) {
-	r := newRun(1, nil)
-	r.groupSize, r.colluderSlots, r.minimalWrites = 4, 2, true
-	r.tactics, r.faults = []string{"ack_then_discard", "deny_existence"}, nil
-	result := r.execute()
-	require.Contains(t, result.BrokenAssumption, "has 2 faulty members of 4")
-	require.Regexp(t, "(saved write|promise) lost", result.ExcusedViolation)
-	require.False(t, result.IsFailure())
+	// A run ends at its first violation, which can also be the loss of the promise of a write.
+	var violations string
+	for seed := uint64(1); seed <= 8 && !strings.Contains(violations, "saved write lost"); seed++ {
+		r := newRun(seed, nil)
+		r.groupSize, r.colluderSlots, r.minimalWrites = 4, 2, true
+		r.tactics, r.faults = []string{"ack_then_discard", "deny_existence"}, nil
+		result := r.execute()
+		require.Contains(t, result.BrokenAssumption, "has 2 faulty members of 4")
+		require.False(t, result.IsFailure())
+		require.NotEmpty(t, result.ExcusedViolation)
+		violations += result.ExcusedViolation + "\n"
+	}
+	require.Contains(t, violations, "saved write lost")
 }
 
 func TestGroupWithoutHonestMajorityIsOutsideTheAssumptions(t *testing.T) {

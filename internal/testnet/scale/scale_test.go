@@ -1,12 +1,14 @@
 package scale
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/slowtest"
@@ -47,6 +49,23 @@ func TestKnownBugLookupNeedsMoreDatagramsThanAGroupHasMembers(t *testing.T) {
 	result, err = Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
 	require.NoError(t, err)
 	assert.Less(t, float64(result.Steady.Datagrams), float64(2*s.Pollen.GroupSize))
+}
+
+func TestFalsePagesSpoilFewRows(t *testing.T) {
+	slowtest.Skip(t)
+	loaded, err := scenario.Load("../../../scenarios/reference.toml")
+	require.NoError(t, err)
+	loaded.Pollen.GroupSize, loaded.Attack.Strategies = 32, adversary.ListPageTactics()
+	s := newStudy(t.Context(), loaded, Options{Groups: 256, Clients: 12, Warmup: time.Minute, Duration: time.Minute})
+	result := s.measure()
+	require.NoError(t, s.checkLookups())
+	assert.Greater(t, float64(result.Entries.KnownShare), 0.98)
+	assert.Less(t, float64(result.Entries.NoMemberShare), 0.03)
+	require.Len(t, loaded.Attack.Strategies, 3)
+	for _, name := range loaded.Attack.Strategies {
+		hasActed := func(c *adversary.Colluder) bool { return c.Counts()[name] > 0 }
+		assert.True(t, slices.ContainsFunc(s.colluders, hasActed), "tactic %s has not acted", name)
+	}
 }
 
 func TestMeasureGroupRunsTheMembershipProtocol(t *testing.T) {
