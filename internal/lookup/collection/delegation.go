@@ -239,6 +239,10 @@ func (d *delegation) restartResultWait() {
 
 // estimateHold returns the upper median of the holds that the entries have named.
 func (d *delegation) estimateHold() time.Duration {
+	if d.leadsItself {
+		// Only a faulty entry would hold such a read.
+		return 0
+	}
 	var holds []time.Duration
 	for _, e := range d.entries {
 		if e.isMember {
