@@ -105,6 +105,17 @@ func TestBootstrapPeerIsAGatewayOnlyUntilOthersConnect(t *testing.T) {
 	assert.Empty(t, peers[0].server.byRemote)
 }
 
+func TestManyBootstrapPeersLeaveCapacityForOtherGateways(t *testing.T) {
+	n := newTestNetwork(t, virtual.MakeAddress)
+	bootstrap, peers, client := n.addPeers(maxOutgoingStreams), n.addPeers(gatewayCount), n.addBlockedClient()
+	for _, peer := range bootstrap {
+		n.parameters.Bootstrap = append(n.parameters.Bootstrap, peer.getContact())
+	}
+	require.Len(t, client.ping(bootstrap...), len(bootstrap))
+	require.Len(t, client.ping(peers...), len(peers))
+	assert.ElementsMatch(t, peers, client.listGateways())
+}
+
 func TestSupervisorSeesOnlyRealSourceAddresses(t *testing.T) {
 	n := newTestNetwork(t, virtual.MakeAddress)
 	peers, client := n.addPeers(gatewayCount), n.addBlockedClient()
