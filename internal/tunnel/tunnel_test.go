@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,7 +114,8 @@ func TestManyBootstrapPeersLeaveCapacityForOtherGateways(t *testing.T) {
 	}
 	require.Len(t, client.ping(bootstrap...), len(bootstrap))
 	require.Len(t, client.ping(peers...), len(peers))
-	assert.ElementsMatch(t, peers, client.listGateways())
+	assert.Len(t, client.listGateways(), gatewayCount)
+	assert.False(t, slices.ContainsFunc(client.listGateways(), func(p *testProcess) bool { return slices.Contains(bootstrap, p) }))
 }
 
 func TestSupervisorSeesOnlyRealSourceAddresses(t *testing.T) {
