@@ -343,3 +343,17 @@ func TestEntryTakesOverAllReadsOfASilentLeader(t *testing.T) {
 	latencies, _ := g.runReads(12, 50*time.Millisecond)
 	require.Less(t, slices.Max(latencies), 1200*time.Millisecond)
 }
+
+func TestReplacementsOfSilentEntriesRelayAPooledRead(t *testing.T) {
+	g := startGroup(t)
+	setUtilization(g.members, 0.5)
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	for _, entry := range g.addReader().Router.ListEntries(g.records[0].Key())[:message.MaxPooledEntries] {
+		g.members[g.proof.Config().FindSlot(entry.ID)].Intercept = func(request *rpc.Request) bool {
+			_, isRead := request.Message.(*message.SharedRead)
+			return isRead
+		}
+	}
+	latencies, _ := g.runReads(1, 0)
+	require.Less(t, latencies[0], 900*time.Millisecond)
+}

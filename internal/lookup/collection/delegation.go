@@ -196,7 +196,7 @@ func (d *delegation) isSingleWithoutRoute() bool {
 
 func (d *delegation) askEntry(e *entryExchange, needsValues bool) {
 	request := d.request
-	request.NeedsValues = needsValues
+	request.NeedsValues, request.Entries = needsValues, d.listCandidates(e)
 	options := rpc.CallOptions{Timeout: exchangeTimeout, Once: true, Stream: true}
 	d.cancels = append(d.cancels, d.collector.transport.Call(e.Contact, &request, options, func(reply message.Message, _ error) {
 		d.handleReply(e, reply)

@@ -48,9 +48,18 @@ func (d *delegation) requestSupplies() {
 	}
 }
 
-// isHeld reports whether the read probably waits for its round, which leaves the time to ask one entry after another.
+// isHeld reports whether the read probably waits for its round, which leaves the time to ask two entries in turn.
 func (d *delegation) isHeld() bool {
-	return d.findLowestHold() > 0 && !slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.resultCount > 0 })
+	withheldCount := 0
+	for _, e := range d.entries {
+		if e.resultCount > 0 {
+			return false
+		}
+		if e.hasWithheld {
+			withheldCount++
+		}
+	}
+	return d.findLowestHold() > 0 && withheldCount < 2
 }
 
 func (d *delegation) findLowestHold() time.Duration {
