@@ -10,10 +10,6 @@ Only sharing saves datagrams, and sharing needs a common leader and a wait. So n
 Figures are simulated with `scale scenarios/reference.toml --rate 10`, unless marked. *Loaded* adds `--peers 300000 --peers-per-core 50 --background 15`. About a fifth of the monitors collude, and they have the best links.
 The steps have one seed and 16 to 40 groups, so differences in p99 below 100 ms mean little.
 
-## Result
-
-RESULTS
-
 ## Who chooses the leader
 
 A client reads from one group every eight hours, so it can learn nothing. An entry sees a read every second. Hence the client only names its entries, and **the entries choose**.
