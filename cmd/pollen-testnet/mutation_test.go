@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -16,10 +17,15 @@ import (
 	"pollen.example/pollen/internal/testnet/report"
 )
 
-func simulateAndExpect(t *testing.T, expectedCode int, program string, arguments ...string) (decoded report.Report) {
+func simulateAndExpect(t *testing.T, expectedCode int, program string, arguments ...string) report.Report {
 	t.Helper()
 	directory := t.TempDir()
 	runAndExpect(t, expectedCode, program, append([]string{"simulate", "--dir", directory}, arguments...)...)
+	return loadReport(t, directory)
+}
+
+func loadReport(t *testing.T, directory string) (decoded report.Report) {
+	t.Helper()
 	data, err := os.ReadFile(filepath.Join(directory, report.FileName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &decoded))
@@ -46,18 +52,28 @@ func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	checkOverload(t, buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "time.Duration(0)"))
 }
 
-// checkOverload expects the product to pass an overload, and mutant to collapse. The speed of the
-// core follows the product's cost, so that the scenario stays an overload as the product gets cheaper.
+// checkOverload expects the product to pass an overload under which mutant collapses. Rounds get cheaper as a core
+// gets busier, so the idle cost gives only a lower bound: the core is slowed from there until mutant collapses.
 func checkOverload(t *testing.T, mutant string) {
 	t.Helper()
-	const demandPercent, seedCount = 100, 3
-	simulateOverload := func(expectedCode int, program string, seed int, slowdown float64) report.Report {
-		return simulateAndExpect(t, expectedCode, program, "testdata/overload.toml",
-			"--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown))
+	const demandPercent, seedCount, slowdownStep, maxStepCount = 100, 3, 1.05, 15
+	buildArguments := func(seed int, slowdown float64) []string {
+		return []string{"testdata/overload.toml", "--seed", strconv.Itoa(seed), "--peers-per-core", "100", "--cpu-slowdown", fmt.Sprint(slowdown)}
 	}
-	slowdown := demandPercent / float64(simulateOverload(0, testnetPath, 1, 1).Machines.CPUPercent.P50)
+	slowdown := demandPercent / float64(simulateAndExpect(t, 0, testnetPath, buildArguments(1, 1)...).Machines.CPUPercent.P50)
+	for stepCount := 0; measureSuccessShare(t, mutant, buildArguments(1, slowdown)) >= 0.75; stepCount++ {
+		require.Less(t, stepCount, maxStepCount, "the mutant does not collapse with a slowdown of %v", slowdown)
+		slowdown *= slowdownStep
+	}
 	for seed := range seedCount {
-		simulateOverload(0, testnetPath, 1+seed, slowdown)
+		simulateAndExpect(t, 0, testnetPath, buildArguments(1+seed, slowdown)...)
 	}
-	assert.Less(t, float64(simulateOverload(exitFailure, mutant, 1, slowdown).Lookups.SuccessShare), 0.75)
+}
+
+func measureSuccessShare(t *testing.T, program string, arguments []string) report.Number {
+	t.Helper()
+	directory := t.TempDir()
+	// A failed expectation is an error too, but leaves a report.
+	_ = exec.CommandContext(t.Context(), program, append([]string{"simulate", "--dir", directory}, arguments...)...).Run()
+	return loadReport(t, directory).Lookups.SuccessShare
 }
