@@ -144,3 +144,19 @@ func TestNearlyCurrentStoreWaitsForNoSilentMember(t *testing.T) {
 	runCopy(g, outdated, sources)
 	outdated.RequireHolds(records...)
 }
+
+func TestCopySparesASlowUplink(t *testing.T) {
+	slowtest.Skip(t)
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 6000, 1, 100)
+	sources, learner := g.AddPeers(16, records...), g.AddPeer()
+	g.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+		delay := syncgroup.RoundTrip / 2
+		if packet.From == sources[0].Contact.Address {
+			delay += 600 * time.Millisecond
+		}
+		g.Deliver(delay, packet)
+	})
+	runCopy(g, learner, sources)
+	learner.RequireHolds(records...)
+	require.Less(t, sources[0].SuppliedCount, len(records)/len(sources)/3)
+}

@@ -26,8 +26,9 @@ type Picker struct {
 	// responsive are the members that have given a valid reply.
 	responsive ring.Slots
 	// fast are the members whose latest reply came so soon that they get requests of twice the size.
-	fast   ring.Slots
-	window window
+	// slow are those whose latest batch came later or not at all. Their uplinks are needed for lookups.
+	fast, slow ring.Slots
+	window     window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
 	// sparesMonitors prefers the other members. If most are behind NAT, the monitors carry all their traffic.
@@ -67,6 +68,9 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 	} else if (usable & direct).Count() >= minDirectCount {
 		usable &= direct | p.untried
 	}
+	if (usable & p.fast).Count() >= minDirectCount/2 {
+		usable &^= p.slow
+	}
 	slot := slices.Collect(usable.All())[p.service.Env.Random().IntN(usable.Count())]
 	p.untried = p.untried.Without(slot)
 	return slot
@@ -80,9 +84,9 @@ func (p *Picker) MarkFailed(slot int) {
 func (p *Picker) markResponsive(slot int) { p.responsive = p.responsive.With(slot) }
 
 func (p *Picker) rateSpeed(slot int, isFast bool) {
-	p.fast = p.fast.Without(slot)
+	p.fast, p.slow = p.fast.Without(slot), p.slow.With(slot)
 	if isFast {
-		p.fast = p.fast.With(slot)
+		p.fast, p.slow = p.fast.With(slot), p.slow.Without(slot)
 	}
 }
 
