@@ -14,6 +14,8 @@ const (
 	// maxTrainDuration extends bulkBurstDuration on a fast uplink, to one record batch at the default limit. A train
 	// of datagrams costs both ends one wake-up, and so a quarter of the processor time.
 	maxTrainDuration = 7 * bulkBurstDuration
+	// learnerRateDivisor leaves a third of an uplink of 384 kbit/s to lookups at the default limit.
+	learnerRateDivisor = 4
 	// minPacingInterval limits the wake-ups while datagrams wait.
 	minPacingInterval = 10 * time.Millisecond
 	// minRate, in bytes per second, lets repair make progress whatever the probes report.
@@ -88,6 +90,14 @@ func (p *Pacer) AdaptTrain(queueDelay time.Duration) {
 
 // IsUplinkFast reports whether the uplink has carried a whole burst without a queue since the latest decrease.
 func (p *Pacer) IsUplinkFast() bool { return p.trainDuration > 0 }
+
+// PauseCopies follows a burst with byteCount bytes of ClassLearner. Unless the uplink is fast, that class gets a fraction of the
+// rate: a thin uplink would be full for the seconds that the probes need to find its capacity.
+func (p *Pacer) PauseCopies(now time.Duration, byteCount int) {
+	if byteCount > 0 && !p.IsUplinkFast() {
+		p.bulkResumesAt = max(p.bulkResumesAt, now+learnerRateDivisor*p.rate.ComputeCost(byteCount))
+	}
+}
 
 // DecreaseRate handles loss, or a queue of queueDelay, while sentRate bytes per second were leaving.
 // A peer that hardly sends cannot be the cause. Bulk traffic pauses until the queue has drained.

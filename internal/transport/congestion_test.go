@@ -173,6 +173,36 @@ func TestOnlyAFastUplinkSendsTrainsOfWideFragments(t *testing.T) {
 	}
 }
 
+func TestCopyOfALearnerFillsNoThinUplinkAtItsStart(t *testing.T) {
+	for rate, minCopiedBytes := range map[float64]int{48_000: 200_000, 2e6: 800_000} {
+		n := newTestNetwork(t, 1)
+		source, learner, copiedBytes := n.addPeer(0), n.addPeer(0), 0
+		source.SetHandler(func(request *rpc.Request) {
+			request.Admit(overload.Work{Class: overload.ClassLearner, IgnoresUplink: true})
+			request.Reply(newPayload(bulkReplySize))
+		})
+		var member ring.Contact
+		for range referenceCount {
+			member = n.addPeer(1).getContact()
+			n.runCall(source, member, &message.Ping{}, rpc.CallOptions{})
+		}
+		n.limitUplink(source, rate, time.Second)
+		var fetchBatch func(message.Message, error)
+		fetchBatch = func(reply message.Message, _ error) {
+			if reply != nil {
+				copiedBytes += bulkReplySize
+			}
+			learner.Call(source.getContact(), &message.Ack{}, rpc.CallOptions{Bulk: true}, fetchBatch)
+		}
+		fetchBatch(nil, nil)
+		fetchBatch(nil, nil)
+		for end := n.Now() + 10*time.Second; n.Now() < end; {
+			require.Less(t, n.runCall(source, member, newPayload(50), rpc.CallOptions{}).elapsed, testRTT+100*time.Millisecond, "rate %v", rate)
+		}
+		assert.Greater(t, copiedBytes, minCopiedBytes, "rate %v", rate)
+	}
+}
+
 func TestCongestedRelayIsTheLastChoice(t *testing.T) {
 	n, client, congested, server, contact := newRelayedSetup(t, 1)
 	other := n.addPeer(0)
