@@ -152,11 +152,11 @@ func TestCopySparesASlowUplink(t *testing.T) {
 	g.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
 		delay := syncgroup.RoundTrip / 2
 		if packet.From == sources[0].Contact.Address {
-			delay += 600 * time.Millisecond
+			delay += 450 * time.Millisecond
 		}
 		g.Deliver(delay, packet)
 	})
 	runCopy(g, learner, sources)
 	learner.RequireHolds(records...)
-	require.Less(t, sources[0].SuppliedCount, len(records)/len(sources)/3)
+	require.Less(t, sources[0].SuppliedCount, len(records)/len(sources)/4)
 }
