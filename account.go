@@ -80,7 +80,8 @@ func (c *Client) changeAccount(ctx context.Context, operation string, root *Key,
 	return &Account{root.Account(), convertOwners[Owner](devices)}, nil
 }
 
-// DeleteAccount deletes all names of the account of root, permanently: later calls fail with ErrRevoked. It is safe to repeat.
+// DeleteAccount deletes all names of the account of root, permanently: later calls fail with ErrRevoked. It is safe to repeat,
+// and fails with ErrNotFound if root has no account.
 func (c *Client) DeleteAccount(ctx context.Context, root *Key) error {
 	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return c.getAccounts(client).Delete((*identity.Key)(root), options, onDone)

@@ -187,7 +187,7 @@ func (c *Client) WatchInbox(ctx context.Context, address Address) (<-chan InboxR
 	}
 	queue := newResultQueue(0, func(InboxResult, InboxResult) bool { return true })
 	return queue.start(ctx, c.getDaemon(), func(n *node.Node, hasEnded func() bool) env.Cancel {
-		return c.getInboxes(n.Client).Watch(identity.ID(address.Owner), address.Name, hasEnded, func(entries []inbox.Entry, err error) {
+		return n.Inboxes.Watch(identity.ID(address.Owner), address.Name, hasEnded, func(entries []inbox.Entry, err error) {
 			queue.push(InboxResult{convertEntries(entries, err), wrapError("watch inbox", address, err)})
 		})
 	}), nil
@@ -217,7 +217,7 @@ func runOnInbox[T any](
 	err = record.ValidateName(address.Name)
 	if err == nil {
 		result, err = daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel {
-			return start(c.getInboxes(n.Client), timeout, finish)
+			return start(n.Inboxes, timeout, finish)
 		})
 	}
 	return result, wrapError(operation, address, err)

@@ -33,6 +33,8 @@ func TestAccountCommands(t *testing.T) {
 	require.Empty(t, runForLine("account", "list", account))
 
 	s.run(exitUsage, "account", "delete")
+	s.run(exitNotFound, "account", "delete", "--yes", "--key=phone.key")
+	s.run(0, "account", "delete", "--yes")
 	s.run(0, "account", "delete", "--yes")
 	s.run(exitNotFound, "account", "list", account)
 }

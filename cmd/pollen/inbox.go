@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
 )
@@ -33,19 +36,41 @@ func (f signingFlags) useKey(ctx context.Context, operation func(context.Context
 	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error { return operation(ctx, client, key) })
 }
 
+// inboxLimit and inboxTicket may start with a hyphen, which kong's own decoders would take for the next flag.
+type (
+	inboxLimit  int
+	inboxTicket pollen.Ticket
+)
+
+// Decode implements kong.MapperValue.
+func (l *inboxLimit) Decode(decoder *kong.DecodeContext) error {
+	text := decoder.Scan.Pop().String()
+	limit, err := strconv.Atoi(text)
+	if err != nil {
+		return fmt.Errorf("value is %q, expected an integer", text)
+	}
+	*l = inboxLimit(limit)
+	return nil
+}
+
+// Decode implements kong.MapperValue.
+func (t *inboxTicket) Decode(decoder *kong.DecodeContext) error {
+	return (*pollen.Ticket)(t).UnmarshalText([]byte(decoder.Scan.Pop().String()))
+}
+
 type inboxCreateCommand struct {
 	signingFlags
 
-	StrangerCapacity int        `help:"Unacknowledged entries of all senders without a ticket, or -1 for none (default: 256)."`
-	TicketCapacity   int        `help:"Unacknowledged entries of each ticket, or -1 for none (default: 64)."`
-	WorkBits         int        `help:"Proof of work of an entry without a ticket, or -1 for none (default: 18)."`
+	StrangerCapacity inboxLimit `help:"Unacknowledged entries of all senders without a ticket, or -1 for none (default: 256)."`
+	TicketCapacity   inboxLimit `help:"Unacknowledged entries of each ticket, or -1 for none (default: 64)."`
+	WorkBits         inboxLimit `help:"Proof of work of an entry without a ticket, or -1 for none (default: 18)."`
 	Name             recordName `arg:"" help:"1 to 255 bytes of UTF-8."`
 }
 
 func (c *inboxCreateCommand) Run(ctx context.Context) error {
 	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
 		address := pollen.Address{Owner: key.Owner(), Name: string(c.Name)}
-		limits := pollen.InboxLimits{StrangerCapacity: c.StrangerCapacity, TicketCapacity: c.TicketCapacity, WorkBits: c.WorkBits}
+		limits := pollen.InboxLimits{StrangerCapacity: int(c.StrangerCapacity), TicketCapacity: int(c.TicketCapacity), WorkBits: int(c.WorkBits)}
 		err := client.CreateInbox(ctx, key, address.Name, limits)
 		if err != nil {
 			return err
@@ -71,7 +96,7 @@ func (c *inboxTicketCommand) Run(ctx context.Context) error {
 type inboxAppendCommand struct {
 	signingFlags
 
-	Ticket  pollen.Ticket `help:"The output of \"pollen inbox ticket\"." placeholder:"TEXT"`
+	Ticket  inboxTicket   `help:"The output of \"pollen inbox ticket\"." placeholder:"TEXT"`
 	Address recordAddress `arg:"" help:"OWNER/NAME."`
 	File    string        `arg:"" default:"-" help:"The value, at most 1024 bytes (default: standard input)."`
 }
@@ -82,7 +107,7 @@ func (c *inboxAppendCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
-		id, err := client.AppendEntry(ctx, key, pollen.Address(c.Address), value, c.Ticket)
+		id, err := client.AppendEntry(ctx, key, pollen.Address(c.Address), value, pollen.Ticket(c.Ticket))
 		if err != nil {
 			return err
 		}

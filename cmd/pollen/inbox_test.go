@@ -19,6 +19,9 @@ func TestInboxCommands(t *testing.T) {
 	s.run(exitNotFound, "inbox", "list", address)
 	require.Equal(t, address+"\n", s.run(0, "inbox", "create", "--stranger-capacity=-1", "requests").stdout)
 	s.runWithInput(exitError, "no ticket", "inbox", "append", "--key=sender.key", address)
+	s.run(0, "inbox", "create", "--stranger-capacity", "-1", "requests")
+	// One in 64 tickets starts with a hyphen.
+	require.Contains(t, s.run(exitUsage, "inbox", "append", "--ticket", strings.Repeat("-x", 64), address).stderr, "not one of this inbox")
 	ticket := strings.TrimSpace(s.run(0, "inbox", "ticket", "requests", sender).stdout)
 	id := strings.TrimSpace(s.runWithInput(0, "two\nlines", "inbox", "append", "--key=sender.key", "--ticket="+ticket, address).stdout)
 	line := id + "\t" + sender + "\t\"two\\nlines\"\n"

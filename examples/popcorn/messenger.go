@@ -112,28 +112,32 @@ func (d *device) send(ctx context.Context, to pollen.Owner, m message) error {
 	return err
 }
 
-// receive passes each waiting message to show, at least once. It discards those that no current device of their account has sent.
+// receive passes each waiting message to show, at least once. One that fails stays, and does not delay the others.
 func (d *device) receive(ctx context.Context, show func(message) error) error {
 	entries, err := d.client.ListEntries(ctx, d.getInbox())
 	for _, entry := range entries {
-		var m message
-		sender := new(pollen.Account)
-		if d.secret.open(entry, &m) == nil && m.From.IsAccount() {
-			sender, err = d.client.GetAccount(ctx, m.From)
+		showErr := d.showEntry(ctx, entry, show)
+		// Neither a missing account nor an expired file would be found later.
+		if showErr == nil || errors.Is(showErr, pollen.ErrNotFound) {
+			showErr = d.client.AcknowledgeEntries(ctx, d.getInboxKey(), inboxName, entry.ID)
 		}
-		if errors.Is(err, pollen.ErrNotFound) {
-			err = nil
-		} else if err == nil && slices.Contains(sender.Devices, entry.Sender) {
-			err = show(m)
-		}
-		if err == nil {
-			err = d.client.AcknowledgeEntries(ctx, d.getInboxKey(), inboxName, entry.ID)
-		}
-		if err != nil {
-			break
-		}
+		err = errors.Join(err, showErr)
 	}
 	return err
+}
+
+// showEntry skips a message that no current device of its account has sent.
+func (d *device) showEntry(ctx context.Context, entry pollen.Entry, show func(message) error) error {
+	var m message
+	isReadable := d.secret.open(entry, &m) == nil && m.From.IsAccount()
+	if !isReadable {
+		return nil
+	}
+	sender, err := d.client.GetAccount(ctx, m.From)
+	if err != nil || !slices.Contains(sender.Devices, entry.Sender) {
+		return err
+	}
+	return show(m)
 }
 
 func (d *device) publishPresence(ctx context.Context, state string) error {

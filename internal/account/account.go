@@ -209,11 +209,23 @@ func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone fu
 	})
 }
 
-// Delete saves the final control record of the account of root. Members drop all its names, and refuse new ones.
+// Delete saves the final control record of the account of root. Members drop all its names, and refuse new ones. It fails
+// for a key that has no account, so that the key of a device does not pass for the root key.
 func (c *Client) Delete(root *identity.Key, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 	signed, err := record.SignAccountControl(c.NetworkID, root, record.RevocationSequence, record.AccountControl{})
 	if err != nil {
 		return c.Env.After(0, func() { onDone(err) })
 	}
-	return c.Lookup.Write([]*record.Record{signed}, options, onDone)
+	var cancelStep env.Cancel
+	deadline := c.Env.Now() + cmp.Or(options.Timeout, lookup.DefaultTimeout)
+	cancelStep = c.Lookup.Get(signed.Key(), lookup.GetOptions{Timeout: options.Timeout}, func(control lookup.GetResult) {
+		err := checkControl(control.Record, control.Err)
+		if err != nil && !errors.Is(err, lookup.ErrAccountDeleted) && !errors.Is(err, lookup.ErrReopened) {
+			onDone(err)
+			return
+		}
+		options.Timeout = max(deadline-c.Env.Now(), time.Nanosecond)
+		cancelStep = c.Lookup.Write([]*record.Record{signed}, options, onDone)
+	})
+	return func() { cancelStep() }
 }

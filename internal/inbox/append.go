@@ -135,8 +135,6 @@ func (a *appender) send(control *record.Record, id record.ItemID, entry *record.
 		switch {
 		case err == nil:
 			a.onDone(id, nil)
-		case errors.Is(err, lookup.ErrQuota):
-			a.fail(fmt.Errorf("the inbox or its range is full: %w", err))
 		case errors.Is(err, record.ErrInvalid):
 			a.refusal = errors.Join(a.refusal, err)
 			a.readControl(control)

@@ -25,6 +25,8 @@ type Client struct {
 	Env       env.Env
 	Lookup    *lookup.Client
 	NetworkID [32]byte
+	// rotating holds the control keys of the inboxes whose rotation is running.
+	rotating map[keyspace.Key]bool
 }
 
 // Entry is an unacknowledged entry.

@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
+	"pollen.example/pollen/internal/keyspace"
 	"pollen.example/pollen/internal/lookup"
 	"pollen.example/pollen/internal/quorum"
 	"pollen.example/pollen/internal/record"
@@ -22,6 +23,8 @@ const (
 	// minRotationInterval old, so that few appends overlap two. At urgentThreshold it is due at any age.
 	rotationThreshold, urgentThreshold = 32, 1024
 	minRotationInterval                = 5 * time.Second
+	// rotationTimeout suffices for carrying the largest inbox at 10 entries a second.
+	rotationTimeout = 15 * time.Minute
 )
 
 // DefaultLimits are those of an inbox whose owner names none.
@@ -54,7 +57,7 @@ func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
 		switch {
 		case errors.Is(err, lookup.ErrNotFound) || errors.Is(err, lookup.ErrReopened):
 			eraFloor, _ := record.SplitInboxSequence(uint64(listing.Era) << record.EraShift)
-			o.write(o.signControl(eraFloor+1, limits), nil, repeat)
+			o.write(o.signControl(eraFloor+1, limits, true), nil, repeat)
 		case err != nil:
 			onDone(err)
 		case listing.GetControl().Record.DecodeInboxControl().InboxLimits == limits:
@@ -65,9 +68,17 @@ func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
 	})
 }
 
-func (o ownerOperation) signControl(floor uint64, limits record.InboxLimits) *record.Record {
-	value := wire.Encode(&record.InboxControl{InboxLimits: limits, SignedAt: uint64(max(o.Env.WallTime().Unix(), 0))})
-	return o.sign(o.key, record.KindInbox, record.BuildInboxSequence(floor, record.StateControl), value)
+// signControl returns the control record of floor. Hashes order those of one floor, and one that changesLimits must outrank
+// the concurrent rotation of another device. So it advances SignedAt until the top bit of the hash equals changesLimits.
+func (o ownerOperation) signControl(floor uint64, limits record.InboxLimits, changesLimits bool) *record.Record {
+	for signedAt := uint64(max(o.Env.WallTime().Unix(), 0)); ; signedAt++ {
+		value := wire.Encode(&record.InboxControl{InboxLimits: limits, SignedAt: signedAt})
+		signed := o.sign(o.key, record.KindInbox, record.BuildInboxSequence(floor, record.StateControl), value)
+		isHashHigh := signed.Version().Hash[0] >= 0x80
+		if isHashHigh == changesLimits {
+			return signed
+		}
+	}
 }
 
 // Acknowledge removes the entries of ids for good. An ID that is not in the inbox is no error.
@@ -105,19 +116,54 @@ func (o ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
 			case err != nil || !o.isRotationDue(after):
 				onDone(err)
 			default:
-				// A later call repeats a failed rotation, so it must not use up the caller's time.
-				o.deadline -= o.getRemainingTime() / 2
-				o.retireFloor(control, control.DecodeInboxControl().InboxLimits, func(error) { onDone(nil) })
+				o.startRotation(control, func() { onDone(nil) })
 			}
 		})
 	})
 }
 
+// startRotation retires the floor of control, which is saved. onDone runs when that ends, or after half of the remaining time.
+// The rotation then goes on, because carrying some hundred entries takes longer. A later call repeats a failed one.
+func (o ownerOperation) startRotation(control *record.Record, onDone func()) {
+	isWaiting := true
+	cancelTimer := o.Env.After(o.getRemainingTime()/2, func() {
+		isWaiting = false
+		onDone()
+	})
+	o.cancelStep = func() {
+		isWaiting = false
+		cancelTimer()
+	}
+	if o.rotating == nil {
+		o.rotating = map[keyspace.Key]bool{}
+	}
+	o.rotating[o.getKey()] = true
+	rotation := ownerOperation{o.newOperation(o.owner, o.name, rotationTimeout), o.key}
+	rotation.retireFloor(control, control.DecodeInboxControl().InboxLimits, func(error) {
+		delete(o.rotating, o.getKey())
+		if isWaiting {
+			o.stop()
+			onDone()
+		}
+	})
+}
+
 func (o ownerOperation) isRotationDue(listing *quorum.Listing) bool {
-	entries, _ := convertListing(listing, nil)
-	excess := listing.Count() - 1 - 2*len(entries)
-	signedAt := time.Unix(int64(min(listing.GetControl().Record.DecodeInboxControl().SignedAt, record.MaxExpiresAt)), 0)
-	return excess >= urgentThreshold || excess >= rotationThreshold && o.Env.WallTime().Sub(signedAt).Abs() > minRotationInterval+time.Second
+	control, excess := listing.GetControl().Record, 0
+	for _, item := range listing.ListItems() {
+		generation, state := record.SplitInboxSequence(item.Version.Sequence)
+		switch {
+		case generation > getGeneration(control)+acknowledgementLead:
+			// A faulty member has supplied this entry, and no rotation would free its acknowledgement.
+		case state == record.StateAcknowledged:
+			excess++
+		case state != record.StateControl:
+			excess--
+		}
+	}
+	signedAt := time.Unix(int64(min(control.DecodeInboxControl().SignedAt, record.MaxExpiresAt)), 0)
+	isOld := o.Env.WallTime().Sub(signedAt).Abs() > minRotationInterval+time.Second
+	return !o.rotating[o.getKey()] && (excess >= urgentThreshold || excess >= rotationThreshold && isOld)
 }
 
 // rotate saves control, so that later configurations keep its floor closed too, and then retires that.
@@ -152,7 +198,7 @@ func (o ownerOperation) retireFloor(control *record.Record, limits record.InboxL
 			if err != nil {
 				onDone(err)
 			} else {
-				o.write(o.signControl(floor+1, limits), nil, onDone)
+				o.write(o.signControl(floor+1, limits, limits != control.DecodeInboxControl().InboxLimits), nil, onDone)
 			}
 		})
 	})

@@ -14,6 +14,10 @@ import (
 // recordOverhead bounds the encoded size of a record without its name and value. A promise has promiseOverhead more.
 const recordOverhead, promiseOverhead, certificateSize = 128, 64, 129
 
+// maxQuerySize limits the records of one query to about the largest single record. At the default upload limit, a leader
+// cannot pass message.MaxBatchSize on to its group before the client replaces it.
+const maxQuerySize = record.MaxValueSize + record.MaxNameSize + recordOverhead
+
 // batch prepares and sends records of a writeJob. It splits until they lie in one range and fit into one query.
 type batch struct {
 	job     *writeJob
@@ -62,7 +66,7 @@ func estimateSize(r *record.Record) int {
 // countFitting returns how many leading records lie in prefix and fit into one query, and their size.
 func countFitting(records []*record.Record, prefix keyspace.Prefix) (count, size int) {
 	for _, r := range records[:min(len(records), message.MaxBatchRecords)] {
-		if !prefix.Contains(r.Key()) || size+estimateSize(r) > message.MaxBatchSize {
+		if !prefix.Contains(r.Key()) || count > 0 && size+estimateSize(r) > maxQuerySize {
 			break
 		}
 		count, size = count+1, size+estimateSize(r)

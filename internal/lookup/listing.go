@@ -71,7 +71,11 @@ func (r *listingRead) startAttempt() {
 	r.fetcher, r.initialControl = nil, r.held.GetControl().Version.Sequence
 	r.call = r.client.collector.NewRead(r, r.key, r.deadline, nil)
 	r.call.FailAtDeadline(func(err error) { r.onDone(nil, err) })
-	r.call.AddCleanup(func() { r.cancelTick.Stop() })
+	r.call.AddCleanup(func() {
+		r.cancelTick.Stop()
+		// The next listing continues from here, so a collection that takes longer than one timeout is listed in the end.
+		r.client.cache.listings.Add(r.key, r.held.Clone())
+	})
 	r.scheduleTick()
 	r.call.StartRead()
 }
@@ -144,9 +148,9 @@ func (r *listingRead) Evaluate() bool {
 	f.advance(t.Tally)
 	control := r.held.GetControl().Version
 	switch {
-	case control.Era() > t.Config().Era || !f.votes.IsDecisive(f.listCovered(r.options.MinControl)):
+	case control.Era() > t.Config().Era || !f.isComplete(r.options.MinControl):
 		return t.IsDecisive(r.ListUseful(t))
-	case control.Sequence == r.initialControl || f.votes.IsDecisive(f.listCovered(control.Sequence)):
+	case control.Sequence == r.initialControl || f.isComplete(control.Sequence):
 		r.finish(t)
 	default:
 		// A control record that was signed during the attempt can drop an entry whose carried copy earlier votes lack.
@@ -159,7 +163,6 @@ func (r *listingRead) Evaluate() bool {
 func (r *listingRead) finish(t *collection.Tally) {
 	r.call.Succeed(t)
 	r.held.Era = t.Config().Era
-	r.client.cache.listings.Add(r.key, r.held)
 	var err error
 	if !r.held.GetControl().Record.IsValidInEra(r.held.Era) {
 		err = fmt.Errorf("%w: %w, and collection %.8s has not been created since", ErrUnavailable, ErrReopened, r.key)

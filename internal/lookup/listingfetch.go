@@ -66,9 +66,32 @@ func newSetFetcher(r *listingRead, route *routing.Route) *setFetcher {
 	}
 }
 
-// listCovered returns the members whose sets are covered, and whose control records have at least minControl.
-func (f *setFetcher) listCovered(minControl uint64) ring.Slots {
-	return f.votes.Filter(func(vote *message.Vote) bool { return f.covered[vote.Version] && vote.Version.Sequence > minControl })
+// isComplete applies the read rule to each key: a quorum, whose control records have at least minControl, holds nothing newer
+// than the listing there. The quorums may differ, so entries that a sender has given to few members need not be fetched.
+func (f *setFetcher) isComplete(minControl uint64) bool {
+	var known ring.Slots
+	for _, set := range f.sets {
+		if set.version.Sequence > minControl && (set.isListed || f.covered[set.version]) {
+			known |= set.voters
+		}
+	}
+	if !f.votes.IsDecisive(known) {
+		return false
+	}
+	newerHolders := map[keyspace.Key]ring.Slots{}
+	for _, set := range f.sets {
+		for _, item := range set.missing {
+			newerHolders[item.Key] |= set.voters
+		}
+	}
+	// A newer control record can stand for the item of any key.
+	known &^= newerHolders[record.MaskItem(f.key)]
+	for _, holders := range newerHolders {
+		if !f.votes.IsDecisive(known &^ holders) {
+			return false
+		}
+	}
+	return true
 }
 
 // listDoubtful returns the voters whose votes are of no use, and those whose sets are slow and may have no honest voter.
@@ -126,9 +149,12 @@ func (f *setFetcher) advance(latest *quorum.Tally) {
 	for _, set := range f.sets {
 		f.dropCovered(set)
 	}
+	if f.isComplete(f.options.MinControl) {
+		return
+	}
 	for _, set := range f.sets {
 		isDue := f.votes.IncludesHonestMember(set.voters) || f.votes.IsQuorum(f.votes.Voted()) || f.tickCount > 0
-		if isDue && !f.covered[set.version] && !f.votes.IsDecisive(f.listCovered(f.options.MinControl)) {
+		if isDue && !f.covered[set.version] {
 			f.sendRequests(set)
 		}
 	}

@@ -178,6 +178,17 @@ func (r *round) ListUseful(t *collection.Tally) ring.Slots {
 	return r.listAccepting(t)
 }
 
+// newFullError explains message.VoteFull for a write that begins with first. The vote does not say which limit applies.
+func newFullError(first *record.Record, config *ring.Config) error {
+	var cause string
+	if first.IsInInbox() {
+		cause = "the inbox is full, or "
+	} else if first.IsSignedByDevice() {
+		cause = fmt.Sprintf("the account has %d new names since the last change of its devices, or ", record.MaxAccountNames)
+	}
+	return fmt.Errorf("%w: %srange %s is at its storage cap", ErrQuota, cause, config.Prefix)
+}
+
 func (r *round) Evaluate() bool {
 	for _, t := range r.call.ListTallies() {
 		if r.finishIfAccepted(t) || r.finishIfContested(t) {
@@ -186,7 +197,7 @@ func (r *round) Evaluate() bool {
 	}
 	switch t := r.call.GetTarget(); {
 	case t.IncludesHonestMember(t.FilterStatus(message.VoteFull)):
-		r.finish(roundResult{err: fmt.Errorf("%w: range %s is at its storage cap", ErrQuota, t.Config().Prefix)})
+		r.finish(roundResult{err: newFullError(r.write.Records[0], t.Config())})
 	case t.IncludesHonestMember(t.FilterStatus(message.VoteInvalid)):
 		err := fmt.Errorf("%w: the members of %s, in era %d, refuse it", record.ErrInvalid, t.Config().Ref, t.Config().Era)
 		r.finish(roundResult{err: err})

@@ -52,30 +52,35 @@ func (v *Replica) checkInboxRecord(r, control *record.Record, recordCount int) m
 	if tag == 0 && record.CountEntryWorkBits(key, r.Sequence, r.DecodeEnvelope().Work) < limits.WorkBits {
 		return message.VoteInvalid
 	}
-	// The other records of the write count in advance, except one for the control record.
-	sameTagCount := max(recordCount-2, 0)
-	ticketCount := sameTagCount
+	counts := map[uint32]int{}
 	for _, item := range v.listItems(record.MaskItem(key)) {
 		_, itemState := record.SplitInboxSequence(item.Version.Sequence)
-		itemTag := record.GetItemID(item.Key).GetTicketTag()
 		switch {
-		case item.Key == key:
+		case item.Key == key && (itemState != record.StateAcknowledged || item.Version.Sequence > r.Sequence):
 			return message.VoteSaved
-		case itemState == record.StateControl || itemState == record.StateAcknowledged:
-			continue
-		case itemTag == tag:
-			sameTagCount++
-		}
-		if itemTag != 0 {
-			ticketCount++
+		case itemState != record.StateControl && itemState != record.StateAcknowledged:
+			counts[record.GetItemID(item.Key).GetTicketTag()]++
 		}
 	}
-	isFull := sameTagCount >= int(limits.StrangerCapacity)
+	// The other records of the write count in advance, except one for the control record.
+	counts[tag] += max(recordCount-2, 0)
+	isFull := counts[tag] >= int(limits.StrangerCapacity)
 	if tag != 0 {
-		isFull = sameTagCount >= int(limits.TicketCapacity) || ticketCount >= record.MaxInboxCapacity
+		isFull = counts[tag] >= int(limits.TicketCapacity) || countTicketEntries(counts, int(limits.TicketCapacity)) >= record.MaxInboxCapacity
 	}
 	if isFull {
 		return message.VoteFull
 	}
 	return message.VoteSaved
+}
+
+// countTicketEntries sums the counts of the ticket tags, each up to ticketCapacity. The holder of a ticket can exceed that
+// by giving each member other entries, which transfers merge, and must not use the capacity of other tickets in this way.
+func countTicketEntries(counts map[uint32]int, ticketCapacity int) (total int) {
+	for tag, count := range counts {
+		if tag != 0 {
+			total += min(count, ticketCapacity)
+		}
+	}
+	return total
 }

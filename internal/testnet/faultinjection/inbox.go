@@ -33,10 +33,6 @@ type inboxWorkload struct {
 
 func (r *run) getInboxKey() keyspace.Key { return record.DeriveInboxKey(r.owner.ID(), inboxName) }
 
-func (r *run) getInboxes(c *client) *inbox.Client {
-	return &inbox.Client{Env: c.Host, Lookup: c.Node.Client, NetworkID: r.ring.ID}
-}
-
 func (r *run) startInbox() {
 	r.inbox = &inboxWorkload{
 		sender: identity.GenerateKey(r.random), sentValues: map[record.ItemID][]byte{},
@@ -56,7 +52,7 @@ func (r *run) startInboxOperation() {
 // rotateInbox creates the inbox, or retires a generation by a change of the limits.
 func (r *run) rotateInbox(c *client, _ keyspace.Key, onDone func(error)) {
 	limits := record.InboxLimits{StrangerCapacity: uint16(1024 + r.random.IntN(2)), TicketCapacity: 1024, WorkBits: 2}
-	r.getInboxes(c).Create(r.owner, inboxName, limits, 0, func(err error) {
+	c.Node.Inboxes.Create(r.owner, inboxName, limits, 0, func(err error) {
 		r.countSuccess("inbox_rotated", err)
 		onDone(err)
 	})
@@ -74,7 +70,7 @@ func (r *run) appendEntry(c *client, _ keyspace.Key, onDone func(error)) {
 		options.Ticket = record.IssueTicket(r.ring.ID, r.owner, inboxName, "contact")
 	}
 	options.OnAttempt = func(entry *record.Record) { r.inbox.sentValues[record.GetItemID(entry.Key())] = options.Value }
-	r.getInboxes(c).Append(options, func(id record.ItemID, err error) {
+	c.Node.Inboxes.Append(options, func(id record.ItemID, err error) {
 		if err == nil && !r.inbox.acknowledging[id] {
 			r.inbox.pending[id] = true
 		}
@@ -90,7 +86,7 @@ func (r *run) listEntries(c *client, _ keyspace.Key, onDone func(error)) {
 // checkListing lists the inbox, and checks the result against what clients were told before.
 func (r *run) checkListing(c *client, onDone func([]record.ItemID, error)) {
 	expected, acknowledged := maps.Clone(r.inbox.pending), maps.Clone(r.inbox.acknowledged)
-	r.getInboxes(c).List(r.owner.ID(), inboxName, 0, func(entries []inbox.Entry, err error) {
+	c.Node.Inboxes.List(r.owner.ID(), inboxName, 0, func(entries []inbox.Entry, err error) {
 		if err != nil && !errors.Is(err, lookup.ErrNotFound) {
 			onDone(nil, err)
 			return
@@ -128,7 +124,7 @@ func (r *run) acknowledgeEntries(c *client, _ keyspace.Key, onDone func(error)) 
 			r.inbox.acknowledging[id] = true
 			delete(r.inbox.pending, id)
 		}
-		r.getInboxes(c).Acknowledge(r.owner, inboxName, ids, 0, func(err error) {
+		c.Node.Inboxes.Acknowledge(r.owner, inboxName, ids, 0, func(err error) {
 			for _, id := range ids {
 				r.inbox.acknowledged[id] = r.inbox.acknowledged[id] || err == nil
 			}

@@ -44,7 +44,7 @@ var campaignMutations = []mutation{
 	{"rotation_carries_nothing", "internal/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
 		"listing_trusts_any_vote", "internal/lookup/listingfetch.go",
-		[]string{"return f.covered[vote.Version] && vote.Version.Sequence > minControl", "return vote.Version.Sequence > minControl"}, "omitted entry|revived entry",
+		[]string{" && (set.isListed || f.covered[set.version]) {", " {"}, "omitted entry|revived entry",
 	},
 	{
 		"skipped_freeze", permissionPath,
