@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"pollen.example/pollen"
@@ -18,10 +17,6 @@ func (a *peerAPI) getBlob(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found, err := a.client.GetBlobAt(r.Context(), address)
-	if found == nil && errors.Is(err, pollen.ErrExpired) {
-		// The members have forgotten the blob, but its address determines its version.
-		found = &pollen.Record{Kind: pollen.KindBlob, Owner: address.Owner, Sequence: 1, ExpiresAt: address.ExpiresAt, ValueHash: address.ValueHash}
-	}
 	return writeValue(w, r, found, err)
 }
 

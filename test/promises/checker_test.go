@@ -76,10 +76,12 @@ type operation struct {
 	// ExpiresAt is in Unix seconds, or 0 for never. IsExpired marks the answer "expired".
 	ExpiresAt int64
 	IsExpired bool
+	// HasNoRecord marks the answer "expired" without a version, for a blob. Version and ExpiresAt are those of its address.
+	HasNoRecord bool
 }
 
-// minForgettingDelay is below a quarter of the list interval of a local network, by the error of the network time.
-const minForgettingDelay = 6 * time.Second
+// localListInterval is that of "pollen-testnet up", and maxTimeError bounds the error of the network time.
+const localListInterval, maxTimeError = 30 * time.Second, 1500 * time.Millisecond
 
 // blobPrefix starts the Name of an operation on a blob. The value of that blob is the Name, which ends
 // with "@" and ExpiresAt if the blob expires.
@@ -118,6 +120,8 @@ type history struct {
 	Owner      []byte
 	StartedAt  time.Time
 	Operations []operation
+	// ListInterval is that of the network file, or zero for localListInterval.
+	ListInterval time.Duration
 	// NoQuorum holds the intervals in which fewer peers ran than a majority of one group.
 	NoQuorum []interval
 	// Outages holds the intervals from a loss of more than f members until every group had healed.
@@ -186,8 +190,9 @@ func (h history) checkAuthenticity(o operation, sameKey []operation, report repo
 	if expected := hashHeader(encodeHeader(h.Owner, o)); o.Version.Hash != expected {
 		report("P3", "the record hash of the content is %s", expected)
 	}
-	// Members forget a blob, so long after its expiry "expired" follows from the address alone.
-	mayBeForgotten := o.isBlob() && o.IsExpired && h.StartedAt.Add(o.End-minForgettingDelay).Unix() >= o.ExpiresAt
+	// Members forget a blob, so a quarter of a list interval after its expiry, "expired" follows from the address alone.
+	forgettingDelay := cmp.Or(h.ListInterval, localListInterval)/4 - maxTimeError
+	mayBeForgotten := o.HasNoRecord && h.StartedAt.Add(o.End-forgettingDelay).Unix() >= o.ExpiresAt
 	if !mayBeForgotten && !slices.ContainsFunc(sameKey, func(write operation) bool {
 		return write.IsWrite && !write.IsForged && write.Start <= o.End && write.Value == o.Value && write.IsTombstone == o.IsTombstone &&
 			write.IsRevocation == o.IsRevocation && write.ExpiresAt == o.ExpiresAt && (write.Version == version{} || o.Version == write.Version)

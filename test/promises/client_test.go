@@ -136,6 +136,12 @@ func (n *network) callAPI(p *process, o *operation, timeout time.Duration) {
 	default:
 		o.Outcome = outcomeOK
 		readRecordResponse(o, received)
+		if o.isBlob() && o.IsExpired && received.header.Get("ETag") == "" {
+			_, expiresAt, _ := strings.Cut(o.Name, "@")
+			o.ExpiresAt, _ = strconv.ParseInt(expiresAt, 10, 64) // Without an expiry, checkExpiry reports the answer.
+			o.HasNoRecord, o.Version.Sequence = true, 1
+			o.Version.Hash = hashHeader(encodeHeader(n.getOwner(), *o))
+		}
 	}
 }
 

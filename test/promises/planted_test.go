@@ -262,3 +262,18 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALateAnswerWithoutARecordMayNameABlobThatWasNeverSent(t *testing.T) {
+	for _, test := range []struct {
+		hasNoRecord bool
+		age         time.Duration
+		expected    []string
+	}{{true, time.Minute, nil}, {true, time.Second, []string{"P3"}}, {false, time.Minute, []string{"P3"}}} {
+		h, name := buildValidHistory(), blobPrefix+"@100"
+		o := operation{Name: name, Value: name, Outcome: outcomeOK, ExpiresAt: 100, IsExpired: true, HasNoRecord: test.hasNoRecord}
+		o.Start, o.End, o.Version.Sequence = 100*time.Second, 100*time.Second+test.age, 1
+		o.Version.Hash = hashHeader(encodeHeader(h.Owner, o))
+		h.Operations = append(h.Operations, o)
+		assert.ElementsMatch(t, test.expected, listPromises(checkHistory(h)), "%+v", test)
+	}
+}

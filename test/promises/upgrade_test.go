@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,7 @@ func prepareUpgradeRun(t *testing.T) *upgradeRun {
 		"--address", *r.supervisor.getListenAddress(), "--bootstrap", *r.peers[0].getListenAddress(),
 		"--group-size", strconv.Itoa(groupSize), "--genesis-peers", strconv.Itoa(groupSize), "--genesis-depth", "1")
 	r.editNetworkFile(`(?m)^\[timing\]\n(.+\n)+`, fastTiming)
+	r.history.ListInterval = 5 * time.Second
 	r.loadSigner()
 	return r
 }
