@@ -106,7 +106,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"contested_put_signs_again", "internal/lookup/keywrite.go",
-		[]string{"r.onDone = func(result roundResult) {", "r.onDone = func(result roundResult) { if errors.Is(result.err, errContested) { w.prepare(); return }"},
+		[]string{"r.onDone = func(result roundResult) {", "r.onDone = func(result roundResult) { if errors.Is(result.err, errContested) { w.isSent = false; w.prepare(); return }"},
 		"second effect",
 	},
 	{
