@@ -10,6 +10,29 @@ Only sharing saves datagrams, and sharing needs a common leader and a wait. So n
 Figures are simulated with `scale scenarios/reference.toml --rate 10`, unless marked. *Loaded* adds `--peers 300000 --peers-per-core 50 --background 15`. About a fifth of the monitors collude, and they have the best links.
 The steps have one seed and 16 to 40 groups, so differences in p99 below 100 ms mean little.
 
+## Result
+
+Three seeds each. The baseline had a shorter warm-up and more groups.
+
+| | Target | fa62737 | Latency | Datagrams | kB | Further options, and commit |
+|---|---|---|--:|--:|--:|---|
+| Idle | 200 / 370; 20 kB | 335 / 730; 127; 20 kB | 200–217 / **453–472** | 150–161 | **20.7–21.8** | `--samples 8 --group-warmup 180s --group-measure 60s`, bf13c51d |
+| Loaded | p99 650; 50; 12 kB | 389 / 1,050; 134; 21 kB | 458–478 / **1,140–1,270** | **52–57** | **12.0–12.6** | `--samples 16 --group-warmup 90s --group-measure 30s`, c66bdfb4 |
+| `--rate 100` | 40 datagrams | 2,910 / 7,980; 163; 34 kB | 436–445 / 856–1,140 | **56–62** | 13.4–14.2 | `--samples 8 --group-warmup 20s --group-measure 5s`, bf13c51d |
+
+- **Idle, a read costs more datagrams than before.** It takes about 1.5 rounds, because entries disagree: each has suspicions of its own, and colluders relay where they like. The p99 consists of forging leaders that an entry has not met yet, and of false rows.
+- **Loaded, a read is slower than before.** A third of the reads above 950 ms met a refusal. Most others had three colluding entries, a false row, or a leader that stalled.
+- At 100 reads a second, entries, relays and the route cost 24 datagrams, whatever the batch. The leaders' uplinks limit the batches, so the rounds cost the other 32 to 38.
+
+| Real processes: 64 members, 1 kB values, 80 ms round trips, tmpfs, one run of 8 s | fa62737 | Goodput per second | Latency |
+|---|--:|--:|--:|
+| One client, 500 offered | 195 | 481 | 370 / 685 |
+| One client, 800 | | 757 | 827 / 1,838 |
+| Eight clients, 1,000 | 360 | 968 | 338 / 620 |
+| Eight clients, 1,600 | | 1,566 | 365 / 720 |
+
+No read failed. One client at 200 a second now has a p99 of 0.72 instead of 0.11 s, because its group pools. `hot_key` and `home_networks` pass with 512 simulated peers and one seed.
+
 ## Who chooses the leader
 
 A client reads from one group every eight hours, so it can learn nothing. An entry sees a read every second. Hence the client only names its entries, and **the entries choose**.
@@ -61,12 +84,13 @@ With `--rate 100`, the first version took 181 datagrams and had a p99 of 4.9 s. 
 | Only three entries relay a pooled read | The fourth bought latency that the hold spends anyway |
 | A round starts once its queries would take 170 ms of the upload | Its last queries otherwise miss their timeouts |
 
-## The tail on real processes
+## The tail
 
 | Finding | Cause | Remedy |
 |---|---|---|
-| 3,200 peers: a tail of seconds | The probes of 12 landmarks filled the gateway pool of clients with blocked UDP, which then stayed with the bootstrap peers. Clients also waited out a leader that had forged all its MACs | The same scenario with 2,400 simulated peers went from 286 / 3,530 to 290 / 1,280 with an immediate retry (and unrelated changes), and to 221 / 758 with the pool fixed |
-| 2,000 peers: p99 of 2 s in a storm | In the simulator, the pooled leader had a thin uplink that began to carry copies. Entries left it one read at a time | An entry takes over all its reads at once. With a killed leader, the median of the affected reads fell from 1,410 to 720 ms |
+| 3,200 real peers: a tail of seconds | The probes of 12 landmarks filled the gateway pool of clients with blocked UDP, which then stayed with the bootstrap peers. Clients also waited out a leader that had forged all its MACs | The same scenario with 2,400 simulated peers went from 286 / 3,530 to 290 / 1,280 with an immediate retry (and unrelated changes), and to 221 / 758 with the pool fixed |
+| 2,000 real peers: p99 of 2 s in a storm | In the simulator, the pooled leader had a thin uplink that began to carry copies. Entries left it one read at a time | An entry takes over all its reads at once. With a killed leader, the median of the affected reads fell from 1,410 to 720 ms. One seed of the storm with 256 peers went from a p99 of 976 to 752 ms, with the shorter hold |
+| Simulated, loaded: p99 of 1,650, 1,580 and 1,150 ms in three seeds | The replacements of three silent entries ranked fourth and fifth, so they acknowledged a pooled read and did not relay it | They move to third, and two withheld routes suffice for a replacement: 1,220, 1,270 and 1,140 |
 | Timeouts of 1.6 s at 55% utilization | An entry that leads no round gets no new reports, and believed an overload for a minute | It does so for 5 s |
 
 ## Not built
