@@ -43,3 +43,22 @@ Our first attempt to share the datagram gained nothing. The uplink has a fair qu
 A real peer fetched routes under its stored key and read under its ephemeral one, so each entry had to verify two addresses and agree on two keys. `scale` hid that, because its peers had one key. Both are fixed.
 
 What remains in the tail is three failed entries in a row, at about 0.45 s for each wave, and invalid MACs, which cost a further round.
+
+## Slow uplinks
+
+Those 20 logins happened to have no uplink below 1.3 Mbit/s. With 30 logins and seeds 1 to 3, the p99 was 3,990, 5,240 and 3,360 ms. A login sent at the upload limit, because the rate follows
+the link only after seconds. The home router dropped half of it, and the replacements and the padded requests of searches made that ten times the necessary bytes.
+
+`burstWindow` now lets 32 first reads wait for their acknowledgement, and more while the time to one does not grow. So we did pace the reads after all, but by the link and not by the upload limit.
+
+| Simulated; p50 / p90 / p99, ms | Without the window | With it |
+|---|--:|--:|
+| Three logins at 400 kbit/s | 3,310 / 8,930 / timeout | 2,410 / 5,200 / 7,740 |
+| Three at 600 kbit/s | 1,660 / 3,500 / 5,190 | 1,490 / 3,340 / 4,750 |
+| Three at 850 kbit/s | 1,070 / 2,780 / 3,470 | 960 / 1,780 / 3,450 |
+| Nine at 15 Mbit/s | 580 / 1,100 / 1,600 | 610 / 1,080 / 1,760 |
+| After searches in a burst lost their padding: 30 drawn links, `--rate 2`, seed 1 | 557 / 1,030 / 1,570 | 567 / 1,070 / 1,850 |
+| Seed 2 | 550 / 1,240 / 3,570 | 561 / 1,290 / 2,950 |
+| `login.toml` with 1,000 peers for a minute, at four times the churn: p99 of logins | 3,010 | 2,470 |
+
+The window costs fast links about 200 ms at p99, and gains more on slow ones, so it stays. **The target of 1.5 s is missed.** Replacements and searches still bypass the window, and the slowest links still drop datagrams.

@@ -37,6 +37,7 @@ type Collector struct {
 	ranker    *fanout.Ranker
 	windows   *readwindow.Set
 	ranges    *lru.Cache[keyspace.Prefix, *rangeLimits]
+	bursts    *burstWindow
 	batchers  map[batchKey]*batcher
 	// ackDelay is a moving average of the time that acknowledgements wait in queues, as of ackMeasuredAt.
 	ackDelay, ackMeasuredAt time.Duration
@@ -47,8 +48,9 @@ type Collector struct {
 
 // New returns a Collector whose reads wait for windows.
 func New(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Router, windows *readwindow.Set) *Collector {
+	bursts := &burstWindow{Transport: t, env: e}
 	return &Collector{
-		env: e, transport: t, networkID: networkID, router: router, ranker: router.Ranker(), windows: windows,
+		env: e, transport: bursts, bursts: bursts, networkID: networkID, router: router, ranker: router.Ranker(), windows: windows,
 		ranges: lru.New[keyspace.Prefix, *rangeLimits](maxRanges), batchers: map[batchKey]*batcher{},
 	}
 }

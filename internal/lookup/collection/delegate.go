@@ -248,12 +248,27 @@ func (c *Collector) scheduleFlush(key batchKey, b *batcher, delay time.Duration)
 		for batch := range slices.Chunk(calls, message.MaxReadKeys) {
 			isBusy := b.runningCount >= maxUnbatchedCount || len(calls) > message.MaxReadKeys
 			b.runningCount++
-			c.startDelegation(batch, isBusy, func() {
+			c.startBatch(batch, isBusy, func() {
 				b.runningCount--
 				c.reviewBatcher(key, b)
 			})
 		}
 		c.reviewBatcher(key, b)
+	})
+}
+
+// startBatch starts the delegation of calls. In a burst, the first contact with a group waits for the uplink.
+func (c *Collector) startBatch(calls []*Call, isBusy bool, onEnded func()) {
+	if !c.bursts.isPacing && (calls[0].target != nil || c.readCount <= smallBurst) {
+		c.startDelegation(calls, isBusy, onEnded)
+		return
+	}
+	c.bursts.admit(calls[0].delegate.totalCount > 0, func() {
+		if open := slices.DeleteFunc(calls, (*Call).IsDone); len(open) > 0 {
+			c.startDelegation(open, isBusy, onEnded)
+		} else {
+			onEnded()
+		}
 	})
 }
 
