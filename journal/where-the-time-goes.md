@@ -5,13 +5,13 @@
 No run has had 50,000 peers on 1,000 one-core machines. With 13,000 peers on 260, the machines were saturated, but nothing said by what, or why the slowest lookups were slow.
 Only a cluster of that order shows what a large ring, a busy supervisor and a network of many machines add.
 
-**We asked for 1,000 machines, and 500 was the most that we could get.** So the run has half the size at the same density: 25,000 real processes, 512 groups and 4.2 million records on 499 one-core
+**We asked for 1,000 machines, and 500 was the most that we could get.** So the run has half the size at the same density: 25,000 real processes and 4.2 million records on 499 one-core
 virtual machines, with an MTU of 1,500 and eight cores for the supervisor. [The scenario](../reports/full-size/short_peak_and_storm.toml) has three calm minutes and the first 270 s of the storm.
-It ran once, and held the machines for 36 minutes, or 308 core-hours. `scripts/machine-time` sampled each machine's counters, and the runner traced one lookup in 16.
+It ran once before the speed work and once after, for 308 and 239 core-hours. `scripts/machine-time` sampled each machine's counters, and the runner traced one lookup in 16.
 
 ## Before the speed work
 
-The product is that of cad29df1. **It collapsed before the storm began, and never recovered** ([report](../reports/full-size/25000-before.json)). No answer was forged or rolled back.
+The product is that of cad29df1, with 512 groups. **It collapsed before the storm began, and never recovered** ([report](../reports/full-size/25000-before.json)). No answer was forged or rolled back.
 The audit could not read 106,086 saved writes, which the checker counts as lost. Under 1% of all lookups succeeded by then, and we did not inspect the disks.
 
 Shares are percent of a machine's core, as means over the machines, until 90% had finished. "Network" is the machine's tunnel, its relay and kernel threads; "stolen" is what the host withheld.
@@ -59,8 +59,43 @@ The overload policy measures how long a datagram waits in its process's socket. 
 - **The preload took 727 s, against 253 s at fa62737** with 260 machines. Promises added a round to every write, and nobody had measured the batch path.
 - With 200 peers on four such machines, 60% busy, every one of the slowest 1% was a login, at 7.7 s. A login gets one process's share of the core.
 - Past 256 machines, the first packet between two machines after half a minute of silence is delayed. On the idle cluster a round trip then took 26 ms instead of 2 (medians of 288; p99 59 and 14).
-- Wrong guess: we expected some slow machines to decide the tail. In every busy phase the worst tenth had the same signature speed as the rest, within 2%.
+- We expected slow processors to decide the tail. In every busy phase the worst tenth had the same signature speed as the rest, within 2%. Saturation hid another difference, which the second run shows.
 
 ## After shared rounds
 
 The question for the second run: do shared rounds, the directory and the new limits on retries prevent that collapse at the same size? Rings of 2,000 peers cannot say, because they keep every route and load no bootstrap peer.
+
+The product is that of bf13c51d, with [256 groups](slots-per-peer.md). The machines were another draw, and check a signature in 67 µs instead of 81, so part of the gain is theirs.
+**The collapse is gone, but the storm misses the 2 s promise** ([report](../reports/full-size/25000-after.json)). 99.973% of the lookups were answered and 99.95% of the writes saved, with no wrong answer, lost write or crash.
+p99 was 1,450 ms when calm and 2,610 ms from the supervisor's outage on. It was still rising when the run ended, less than halfway through the storm.
+
+| Phase | Limit, s | 50%; 90%; last machine, s | Peers computing | Peers sending and writing | Network | Stolen | Awaiting the disk | Idle, and for what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Genesis | 90 | 115; 115; 119 | 6 | 5 | 18 | 4 | 0 | 67: the schedule of starts | More work: half as many datagrams again |
+| Preload | 155 | 438; 471; 497 | 32 | 13 | 33 | 11 | 1 | 10: the slowest members of a group | Waiting for others |
+| Third calm minute | | | 17 | 7 | 24 | 4 | 1 | 47: no work | |
+| Its busiest tenth | | | 23 | 5 | **49** | 9 | 0 | 14 | Slower machines: 4% more datagrams cost their network twice as much |
+| Last minute of the storm | | | 26 | 9 | 29 | 7 | 1 | 29: no work | |
+| Its busiest tenth | | | 31 | 9 | 40 | 15 | 0 | **3** | The same |
+| Audit | 12 | 60; 67; 76 | 16 | 5 | 22 | 4 | 0 | 53: three lookups at a time, each held for its round | Slower machines |
+
+| Traced lookups, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries | Logins among them, % |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Third calm minute, typical | 159 | 520 | 22 | 8 | 489 | 1 | 0 |
+| Its slowest 1% | 218 | 1,990 | 69 | 96 | 1,506 | 319 | 42 |
+| Last minute, typical | 159 | 672 | 31 | 5 | 636 | 1 | 0 |
+| Its slowest 1% | 218 | 5,990 | 80 | 70 | 2,336 | 3,501 | 16 |
+
+| Minute | p50 / p99, ms | Reads | Copies | Routing | Membership, pings and summaries | Relays and tunnels | Writes | All datagrams per peer-second | kB/s | Busy machines: median; p90, % |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 520 / 1,220 | 9.0 | 1.1 | 1.2 | 1.6 | 0.5 | 0.9 | 14.4 | 4.8 | 49; 80 |
+| 7 | 674 / 4,150 | 10.0 | 6.0 | 2.2 | 4.5 | 1.5 | 1.0 | 25.8 | 13.4 | 72; 94 |
+
+### What stands in the way
+
+1. **Uneven machines.** The median machine has half of its core left when calm, but the busiest tenth has 14%, and 3% in the storm. Nine in ten of the slowest lookups then need a retry.
+   We infer that their leader or entries are on such a machine, but the trace does not name them. Work has to move away from busy machines: leading rounds first, then supplying copies.
+2. **The hold.** A typical lookup takes 3.3 times the limit, and an idle simulated ring 1.3 times. Most of the difference is the wait that lets reads share a round, and the hop to the common leader.
+   It buys the datagrams that prevent the collapse, so twice the limit is out of reach on these machines until a read needs fewer datagrams by some other means.
+3. **Logins** are 42% of the slowest calm lookups, and about 1% of all.
+4. **The preload** still takes three times its limit. It decides the cost of a run, and not its result.
