@@ -6,12 +6,12 @@
 |---|--:|--:|---|
 | All survivors probe | 14 s | 2 s | A client that lacks over f votes tells three members. They probe five of the missing, and pass the notice on. A notice of over f failures starts all probes at once |
 | Their probes time out | 5 s | 5 s | None |
-| The wait for a short pause to end | 5 s | 0.6 s | It counts from the member's own suspicions, not from the reports |
+| The wait for a short pause to end | 5 s | 0.6 s | It counts from the member's own suspicions, not from the reports. It lasts up to 5 s while over three chosen candidates are silent, or they would get slots |
 | The wait for returning members | Up to 15 s | None | It stays if the processor is busy, or a fifth of the candidates are silent too |
 | Order, promises and takeover | 5 s | 5 s | Less pacing of the first stall report and of the requests for the order |
 
 **Result.** Simulated: 400 peers, two groups of 64, production timing, round trips with a median of 80 ms, 1% loss, two lookups a second; 22, 26 or 31 crashes with eight seeds each.
-Lookups returned after 12.2 to 16.2 s, with a median of 12.9 s. **Five of the 24 runs missed 15 s.** In the slow runs that we traced, the arbiter took about 2 s longer to decide, or the last of 33 survivors was late.
+Lookups returned after 11.6 to 15.3 s, with a median of 13.6 s. **Two of the 24 runs missed 15 s**, and five on an earlier build, by up to 1.2 s. In the slow runs that we traced there, the arbiter took about 2 s longer to decide, or the last of 33 survivors was late.
 
 **Limits.**
 

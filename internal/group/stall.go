@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/detector"
 	"pollen.example/pollen/internal/group/lifecycle"
 	"pollen.example/pollen/internal/overload"
 	"pollen.example/pollen/internal/ring"
@@ -68,7 +69,7 @@ func (m *membership) detectStall() bool {
 	case m.awaitsMerge():
 		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
 		return isOverdue(max(m.frozenAt, m.createdAt), m.timing.stall*5/4)
-	case hasLasted(m.quorumLostAt, m.timing.tick) || m.quorumLostAt != 0 && m.hasConfirmedQuorumLoss():
+	case hasLasted(m.quorumLostAt, m.timing.tick) || m.quorumLostAt != 0 && m.hasConfirmedQuorumLoss() && (m.stalled || m.haveCandidatesAnswered()):
 		return true
 	case len(m.successors) > 0 && isDepleted && m.lacksSources():
 		return isOverdue(max(m.frozenAt, m.createdAt, m.progressedAt), max(m.timing.tick, callTimeout))
@@ -90,6 +91,12 @@ func (m *membership) hasConfirmedQuorumLoss() bool {
 		m.scheduleTick(remaining)
 	}
 	return m.detector.ListOldSuspects(m.config, minAge).Count() > m.config.FaultLimit()
+}
+
+// haveCandidatesAnswered reports whether a recovery would give too few slots to silent candidates to need another epoch.
+func (m *membership) haveCandidatesAnswered() bool {
+	chosen := m.assignRecoverySlots(m.buildMemberProposal()).chosen
+	return len(chosen)-m.countAnswered(chosen) < detector.GetBatchSize(m.config)
 }
 
 // lacksSources reports whether the member, which holds the range, is not yet ready in its successor.
