@@ -84,12 +84,16 @@ func (f *shardFixture) drawList(s *Supervisor) (contacts []*ring.Contact, sample
 	isDone := false
 	s.drawSample(admission.CountListSamples(ring.MaxGroupSize), message.SampleForList, func(drawn sample) { contacts, isDone = drawn.contacts, true })
 	require.True(f.t, f.RunUntil(time.Minute, func() bool { return isDone }))
+	return contacts, countColluders(contacts)
+}
+
+func countColluders(contacts []*ring.Contact) (sampledColluderCount int) {
 	for _, contact := range contacts {
 		if int(contact.ID[0])+int(contact.ID[1])<<8 >= honestCount {
 			sampledColluderCount++
 		}
 	}
-	return contacts, sampledColluderCount
+	return sampledColluderCount
 }
 
 func TestSamplesStayFairWhereverTheColludersRegister(t *testing.T) {
@@ -109,12 +113,14 @@ func TestSamplesStayFairWhereverTheColludersRegister(t *testing.T) {
 				}
 				f.RunFor(3 * time.Second)
 				for index, s := range f.supervisors[:3] {
-					totalCount, totalColluderCount := 0, 0
+					totalCount, totalColluderCount, leadingColluderCount := 0, 0, 0
 					for range 12 {
 						contacts, sampledColluderCount := f.drawList(s)
 						require.Len(t, contacts, admission.CountListSamples(ring.MaxGroupSize))
 						totalCount, totalColluderCount = totalCount+len(contacts), totalColluderCount+sampledColluderCount
+						leadingColluderCount += countColluders(contacts[:ring.MaxGroupSize])
 					}
+					require.Less(t, leadingColluderCount, 12*ring.MaxGroupSize*8/100, "the first candidates of signer %d", index)
 					share := float64(totalColluderCount) / float64(totalCount)
 					require.Less(t, share, 0.06, "signer %d", index)
 					if index == 0 {
