@@ -61,8 +61,10 @@ func (a *assignment) selectRelays() {
 func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
 	a := fillVacancies(current, list, proposal, replacementLimit)
 	if list != nil {
-		a.rotate(proposal.Vacant, countEndingTerms(current, list), replacementLimit)
+		// Growth comes first, or a rotation could take its only candidate. An added slot is no replacement.
 		a.grow(current)
+		addedCount := a.next.Size() - current.Size()
+		a.rotate(current.Size(), proposal.Vacant, countEndingTerms(current, list), replacementLimit+addedCount)
 	}
 	return a
 }
@@ -128,14 +130,13 @@ func (a *assignment) findReplacement(slot int) []uint16 {
 	return nil
 }
 
-// rotate ends the term of the slots at the rotation cursor. A term belongs to its slot, so a
-// replacement inherits what is left of it.
-func (a *assignment) rotate(vacant ring.Slots, termCount, replacementLimit int) {
-	size := a.next.Size()
+// rotate ends the term of the slots at the rotation cursor, among the first size, until chosen has maxChosenCount candidates.
+// A term belongs to its slot, so a replacement inherits what is left of it.
+func (a *assignment) rotate(size int, vacant ring.Slots, termCount, maxChosenCount int) {
 	for range termCount {
 		slot := int(a.next.RotationCursor) % size
 		if !vacant.Has(slot) {
-			if len(a.chosen) >= replacementLimit {
+			if len(a.chosen) >= maxChosenCount {
 				return
 			}
 			if member, found := a.takeCandidate(slot); found {

@@ -79,6 +79,21 @@ func TestGroupAtMostDoubles(t *testing.T) {
 	require.Equal(t, 8, assignSlots(buildGroup(4), buildList(10, 64, 0), &message.Proposal{}, 1).next.Size())
 }
 
+func TestOnlyCandidateGrowsTheGroupAndReplacesNobody(t *testing.T) {
+	config, list := buildGroup(3), buildList(11, 4, 1)
+	for index := range list.Candidates {
+		list.Candidates[index].ID = buildCandidateID(0)
+	}
+	next := DeriveMembers(config, list, &message.Proposal{}, 1)
+	require.Equal(t, append(config.Members, ring.Member{ID: buildCandidateID(0)}), next.Members)
+}
+
+func TestGrowingGroupStillEndsATerm(t *testing.T) {
+	next := DeriveMembers(buildGroup(4), buildList(11, 8, 0), &message.Proposal{}, 1)
+	require.Equal(t, 8, next.Size())
+	require.Equal(t, buildCandidateID(0), next.Members[0].ID)
+}
+
 func TestListOfTheParentFillsVacanciesButEndsNoTerm(t *testing.T) {
 	list := buildList(11, 64, 0)
 	list.Prefix = list.Prefix.Parent()
