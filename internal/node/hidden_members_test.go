@@ -19,6 +19,11 @@ func listReachableMembers(n *testNetwork, config *ring.Config) []*testPeer {
 	return slices.DeleteFunc(n.ListMembers(config), func(peer *testPeer) bool { return !config.Reachable().Has(config.FindSlot(peer.Key.ID())) })
 }
 
+// hasFewReachableMembers reports whether config has reachable members, and keeps a quorum with a spare vote without them.
+func hasFewReachableMembers(config *ring.Config) bool {
+	return config.Reachable() != 0 && config.Reachable().Count() < config.FaultLimit()
+}
+
 // Sampling ignores reachability, so the group often has no reachable member, and depends on relays outside it.
 func TestGroupRotatesBesideFewPublicPeers(t *testing.T) {
 	slowtest.Skip(t)
@@ -57,7 +62,7 @@ func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
 	n.AddHiddenPeers(40, true)
 	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
-		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
+		return configs[0].Size() == 16 && hasFewReachableMembers(configs[0])
 	})[0]
 	if !hasSupervisor {
 		n.SupervisorHost.Kill()
@@ -146,7 +151,7 @@ func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T
 	n := startNetwork(t, 24, 16, 1, cluster.ShortenLists, cluster.DisableResizes)
 	n.AddHiddenPeers(100, true)
 	configs := n.WaitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
-		return configs[0].Reachable().Count() < configs[0].FaultLimit() && configs[1].Reachable().Count() > 0 &&
+		return hasFewReachableMembers(configs[0]) && configs[1].Reachable().Count() > 0 &&
 			!slices.ContainsFunc(listReachableMembers(n, configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.Key.ID()) >= 0 })
 	})
 	routes := n.Supervisor.Proofs()
