@@ -2,6 +2,7 @@ package message
 
 import (
 	"errors"
+
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/wire"
