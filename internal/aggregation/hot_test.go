@@ -406,3 +406,25 @@ func TestPutOfHotKeyAsksNoAggregator(t *testing.T) {
 	h.Put(writers[0], record.Record{Name: saved.Name})
 	require.Equal(t, requestCount, static.CountSent(writers, "attest_request"))
 }
+
+// An aggregator holds a read for so long that a device would lose each conflict with those that ask the members.
+func TestConditionalWriteReadsAHotKeyFromTheMembers(t *testing.T) {
+	h, saved := static.NewHotRing(t, signPresence)
+	writer := h.AddReader(h.Proofs...)
+	static.ShedAllReads(h.Members)
+	h.RequireRecord(writer, saved)
+	for _, member := range h.Members {
+		member.Intercept = nil
+	}
+	writers := []*static.Peer{writer}
+	requestCount := static.CountSent(writers, "attest_request")
+	require.Positive(t, requestCount)
+
+	options := lookup.WriteOptions{Condition: func(lookup.GetResult) error { return nil }}
+	require.NoError(t, static.Await(h.Cluster, func(onDone func(error)) {
+		writer.Client.Put(h.Owner, record.Record{Name: saved.Name}, options, func(_ *record.Record, err error) { onDone(err) })
+	}))
+	require.Equal(t, requestCount, static.CountSent(writers, "attest_request"))
+	h.Get(writer, saved.Key())
+	require.Greater(t, static.CountSent(writers, "attest_request"), requestCount, "the key is still hot")
+}

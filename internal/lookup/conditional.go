@@ -41,7 +41,8 @@ type conflictState struct {
 // readBase starts an attempt. It tests the condition first, so that a write whose condition fails leaves no fence.
 func (w *keyWrite) readBase() {
 	c, isFinal := w.client, w.last.draft.IsFinal()
-	options := GetOptions{Timeout: c.getRemainingTime(w.deadline), IsInAccount: w.last.draft.IsSignedByDevice()}
+	// An aggregator holds reads, so its answer would be outdated whenever other devices write the name.
+	options := GetOptions{Timeout: c.getRemainingTime(w.deadline), IsInAccount: w.last.draft.IsSignedByDevice(), bypassesAggregators: true}
 	var base GetResult
 	var highest *record.Record
 	pendingCount := 2
