@@ -29,6 +29,17 @@ func newRoute(proof *ring.Proof) *Route {
 	return &Route{Proof: proof, Config: config, Frontends: frontends, Monitors: config.Monitors() & frontends}
 }
 
+// HasRelayedMonitors reports whether some monitors have no address. The group's datagrams then cross a few relays,
+// whose queues neither a client nor a leader can measure.
+func (r *Route) HasRelayedMonitors() bool {
+	for slot := range r.Monitors.All() {
+		if !r.Config.Members[slot].Address.IsValid() {
+			return true
+		}
+	}
+	return false
+}
+
 // Contact returns all known paths to the member in slot.
 func (r *Route) Contact(slot int) ring.Contact { return r.Hints.Contact(r.Config, slot) }
 

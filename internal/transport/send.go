@@ -91,7 +91,7 @@ func (t *Endpoint) sendFrame(peer *link, via path, x *transfer, f frame, padding
 	peer.lastSent, hop.lastSent = now, now
 	if via.relay != nil {
 		inner := t.sealFrames(peer, hop, t.chooseForm(peer, f.kind, true), f)
-		f = frame{kind: kindForward, argument: uint8(x.flow.Class), exchange: t.newExchange(), payload: slices.Concat(peer.id[:], inner)}
+		f = frame{kind: kindForward, argument: uint8(x.getRelayClass()), exchange: t.newExchange(), payload: slices.Concat(peer.id[:], inner)}
 	}
 	x.queuedCount++
 	entry := &queueEntry{Value: outgoing{
@@ -102,6 +102,14 @@ func (t *Endpoint) sendFrame(peer *link, via path, x *transfer, f frame, padding
 	} else {
 		t.queueEntry(entry)
 	}
+}
+
+// getRelayClass returns the class of x in the upload queue of a relay. A write in ClassOwn would delay the reads there.
+func (x *transfer) getRelayClass() overload.Class {
+	if x.flow.Class == overload.ClassOwn && isWrite(x.payload) {
+		return overload.ClassWrite
+	}
+	return x.flow.Class
 }
 
 // chooseForm returns the shortest form from which peer can tell the sender.

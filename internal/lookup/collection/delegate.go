@@ -79,7 +79,7 @@ func (d *delegate) isPending() bool { return d.isQueued || d.latest != nil && !d
 // quorum is not behind NAT, and an uplink that can carry a query for each member.
 func (c *Call) prefersDirectRead() bool {
 	collector, route := c.collector, c.collector.router.FindRoute(c.Key)
-	if route == nil || route.Frontends.Count() < countFirstMembers(route.Config) {
+	if route == nil || route.HasRelayedMonitors() || route.Frontends.Count() < countFirstMembers(route.Config) {
 		return false
 	}
 	isBurst := collector.readCount > smallBurst || collector.windows.CountRunning(route) > maxDirectReads
@@ -318,6 +318,9 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
 		// The entries are not the cause.
 		return 1
+	case c.target != nil && c.target.Route.HasRelayedMonitors():
+		// Each entry costs the relays about as much as the round.
+		return 2
 	case leadsItself || collector.readCount > smallBurst || collector.isCongested() || collector.env.GetProcessorUtilization() > highUtilization:
 		return 2
 	case collector.env.GetProcessorUtilization() > busyUtilization:

@@ -117,8 +117,8 @@ func (c *Call) mayAskLeader(s leaderSummary) bool {
 	if c.round > 0 && c.IsPrepared {
 		refusalLimit = maxLeaderRefusals / 2
 	}
-	if c.isUnderLoad() {
-		// Saturated members drop queries without an answer. The end of the round lets the window of the range shrink.
+	if c.isUnderLoad() || c.target.Route.HasRelayedMonitors() {
+		// Saturated members and relays drop queries without an answer. The end of the round lets the window of the range shrink.
 		failureLimit, refusalLimit = 1, min(refusalLimit, 2)
 	}
 	return c.state == callDispatching && !s.isCollecting && s.failureCount < failureLimit && s.refusalCount < refusalLimit && s.finishedCount < 2

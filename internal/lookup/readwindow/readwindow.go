@@ -128,11 +128,11 @@ func (p *Permits) AllowRejection(onRejected func()) {
 	}
 }
 
-// ReportCongestion handles refusals or a failed round. They slow writes only while the members are saturated, and
-// the reads of other ranges only while the load signal, which is a median over many peers, is raised.
+// ReportCongestion handles refusals or a failed round. They slow writes only while the members are saturated or behind relays,
+// and the reads of other ranges only while the load signal, which is a median over many peers, is raised.
 func (p *Permits) ReportCongestion() {
 	if p.ofRange != nil {
-		if p.saturation.probe(); !p.isWrite || p.saturation.getDelay() > 0 {
+		if p.saturation.probe(); !p.isWrite || p.saturation.getDelay() > 0 || p.isRelayedWrite() {
 			p.ofRange.reportCongestion()
 		}
 	}
@@ -141,14 +141,17 @@ func (p *Permits) ReportCongestion() {
 	}
 }
 
-// ReportLoss handles a round that lacks only a few votes. That is congestion only while the members are saturated.
+// ReportLoss handles a round that lacks only a few votes. That is congestion only while the members are saturated, or for a relayed write.
 func (p *Permits) ReportLoss() {
 	if p.ofRange != nil {
-		if p.saturation.probe(); p.saturation.isSaturated() {
+		if p.saturation.probe(); p.saturation.isSaturated() || p.isRelayedWrite() {
 			p.ReportCongestion()
 		}
 	}
 }
+
+// isRelayedWrite reports whether p is for a write whose leader may be behind a relay. That cannot refuse it when the relay's queue is long.
+func (p *Permits) isRelayedWrite() bool { return p.isWrite && p.saturation.route.HasRelayedMonitors() }
 
 // ReportRefusals takes the number of members that have refused the round. One may be faulty or slow.
 func (p *Permits) ReportRefusals(refusalCount int) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -22,6 +23,27 @@ func TestFewReachableMembersCarryTheLoadOfTheirGroup(t *testing.T) {
 		require.GreaterOrEqual(t, float64(min(result.Lookups.SuccessShare, result.Writes.SuccessShare)), 0.99, "seed %d", seed)
 		if result.Groups.SlotsByNAT["public"] <= 1 {
 			foundCount++
+		}
+	}
+}
+
+// The seed decides how many members are reachable. All other datagrams cross the uplinks of about three relays.
+func TestKnownBugRelaysLimitTheWritesOfAGroupWithoutReachableMembers(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	const maxSeed, expectedShare, minWriteShare = 40, 0.99, 0.5
+	seenCounts := map[int]bool{}
+	for seed := uint64(1); !seenCounts[0] || !seenCounts[1]; seed++ {
+		require.LessOrEqual(t, seed, uint64(maxSeed), "the seeds lack a group with no or with one reachable member")
+		result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed = seed })
+		require.True(t, result.Check.Passed(), result.Check.Examples)
+		require.GreaterOrEqual(t, float64(result.Lookups.SuccessShare), expectedShare, "lookups of seed %d", seed)
+		reachableCount, writeShare := result.Groups.SlotsByNAT["public"], float64(result.Writes.SuccessShare)
+		seenCounts[reachableCount] = true
+		if reachableCount == 0 {
+			knownbug.ExpectMiss(t, "share of saved writes", writeShare, expectedShare, minWriteShare)
+		} else {
+			require.GreaterOrEqual(t, writeShare, expectedShare, "writes of seed %d", seed)
 		}
 	}
 }
