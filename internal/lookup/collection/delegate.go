@@ -357,7 +357,11 @@ func (c *Call) chooseEntries(count int, isBusy bool) []routing.Entry {
 		if id == d.responsive {
 			return -1
 		}
-		return len(slices.DeleteFunc(slices.Clone(d.used), func(used identity.ID) bool { return used != id }))
+		useCount := len(slices.DeleteFunc(slices.Clone(d.used), func(used identity.ID) bool { return used != id }))
+		if c.isOverdue(id) {
+			useCount++
+		}
+		return useCount
 	}
 	slices.SortStableFunc(entries, func(a, b routing.Entry) int { return cmp.Compare(countUses(a.ID), countUses(b.ID)) })
 	for _, entry := range entries {
@@ -366,6 +370,11 @@ func (c *Call) chooseEntries(count int, isBusy bool) []routing.Entry {
 		}
 	}
 	return chosen
+}
+
+// isOverdue reports whether id owes c the reply to a direct query. The ranker learns that only after exchangeTimeout.
+func (c *Call) isOverdue(id identity.ID) bool {
+	return slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.receiver.ID == id && !x.hasVoted && !x.request.IsPending() })
 }
 
 // listMemberEntries ranks the members of the target that can lead a round. Only monitors have a path to those behind NAT.
