@@ -64,12 +64,13 @@ One group of 7 among 12 peers, of which three or more are public, with 18 writes
 | Symmetric NAT | 14 | All | 78%, 58% | 0 |
 
 Punched paths free a group from its relays. Two symmetric NATs cannot be punched, so there every datagram still crosses a public uplink, now twice if the forwarder is behind one too. That is the price of sampling without regard
-to reachability. It needs a group with at most one reachable member, which among 64 has a probability of 4e-11 if 35% of the peers are reachable (computed).
+to reachability. It needs a group with at most one reachable member, which among 64 has a probability of 4e-11 if 35% of the peers are reachable (computed). A [later change](relay-queues.md) restored the lookups.
 
 ## What failed
 
 - **Relays in turn for every retransmission.** With round trips of 7 s, the monitors carried the probes of the whole group, and live members were evicted. A call that starts on a direct path now takes a relay for every third attempt, and not under load.
 - **A relay after two timeouts.** Hedging callers cancel their calls, which then never time out, so the household without hairpinning failed for reads. The link counts unanswered requests. Counting from the last datagram failed too: the other peer's relayed ones reset it.
+- **Entries in the order of the directory.** A direct read with a bare quorum took 2.3 s on 2 of 16 seeds: it turned to the very members that had not answered it. They now come last, and 41 of 41 seeds pass.
 - **A relay for a peer that is only slow.** Its whole cached reply then followed the relay: candidate lists were a sixth of all relayed datagrams. A reachable peer that was heard within 30 s now gets 1.5 s first.
 - **Six dialers in a small network.** A dial-back spoils the pair for the opposite test, and 3 or 4 of 9 servers found no dialer. Two at a time did not help until route searches stopped using unconfirmed seed peers.
 - **The supervisor is never a relay.** With NAT in the campaign, a group lost all its relays and its majority. The survivors answered the supervisor but not the loader, so the reset rightly refused for good. The loader now also tries the supervisors.
@@ -80,5 +81,4 @@ The campaign gives a third of its seeds routers and address changes. 240 seeds h
 
 - A peer that joins a small network late may find no dialer, and stays `relayed` although its address works and is used.
 - Relays outside a group come from its candidate list without a test. If a list is so old that they have all left, and no member is reachable, new clients wait for the next list: the supervisor's routes carry no hints.
-- The first read between two members without a direct path can take 2.3 s while their group has a bare quorum.
 - The supervisor's check of firewalls comes from its own IP address.

@@ -14,6 +14,8 @@
 A second model tester found that 4 peers still failed: their group shrinks to 3, which tolerates no failure. A moved peer now waits until such a group has taken it back. The test's case of 4 peers failed on 6 of 6 seeds,
 and passes on 30 of 30; the script passes 2 of 2.
 
+About one seed in 20 failed later: a new list ended a term in the group of 3, and the moved peer, its only candidate, replaced a running member. Growth now precedes rotation.
+
 **Tests.** `TestPeersOfANetworkWithoutSparesMoveOneByOne` covers the whole move, but meets the last two causes only on some seeds. `TestMovedPeerIsNotReadyWhileItsGroupHasABareQuorum` and
 `TestNewMemberAsksAnotherSenderForItsConfiguration` script them, and fail without their fixes. The tester's script is a race: it passed 4 of 4 runs before the fixes, and 6 of 6 with the first.
 
