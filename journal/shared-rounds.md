@@ -31,7 +31,9 @@ Three seeds each. The baseline had a shorter warm-up and more groups.
 | Eight clients, 1,000 | 360 | 968 | 338 / 620 |
 | Eight clients, 1,600 | | 1,566 | 365 / 720 |
 
-No read failed. One client at 200 a second now has a p99 of 0.72 instead of 0.11 s, because its group pools. `hot_key` and `home_networks` pass with 512 simulated peers and one seed.
+No read failed. One client at 200 a second now has a p99 of 0.72 instead of 0.11 s, because its group pools. `hot_key` passes with 512 simulated peers (one seed), and `home_networks` with 512 (one) and 256 (two).
+
+With 25,000 real peers on 500 one-core machines, bf13c51d no longer collapsed. It answered 99.973% of the lookups, in 530 / 1,450 ms when calm, and with a p99 of **2,610 ms** in the storm.
 
 ## Who chooses the leader
 
