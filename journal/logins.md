@@ -62,3 +62,5 @@ the link only after seconds. The home router dropped half of it, and the replace
 | `login.toml` with 1,000 peers for a minute, at four times the churn: p99 of logins | 3,010 | 2,470 |
 
 The window costs fast links about 200 ms at p99, and gains more on slow ones, so it stays. **The target of 1.5 s is missed.** Replacements and searches still bypass the window, and the slowest links still drop datagrams.
+
+With the window, seed 3 gave 588 / 1,190 / 2,310 ms. `login.toml` passes with 2,000 real peers on one 32-core machine: the p99 of its logins is 2,640 ms, where the limit is 3,000, with at most 323 mappings (one run).
