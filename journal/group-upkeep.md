@@ -20,6 +20,8 @@ Two groups have their copies in a few minutes, so their worst minute means nothi
 | **Total, by seed** | 4.8, 7.5, 6.3 | 3.1, 5.9, 4.1 | 16.2, 13.8, 12.9 | 11.2, 13.1, 12.0 |
 | Slots replaced in the whole run | | | 38, 40, 28 | 37, 43, 33 |
 
+The colluders had the same upload in both builds, which [buys them fewer records](write-debt.md#the-rule) now.
+
 **The storm misses its target.** Other changes arrived between the two builds: shared rounds refresh fewer links, and the colluders are no longer ignored as forgers. An epoch still costs far more than
 its statements, of which the five certificates are only 0.2: under the tactics a handoff takes 4 to 12 s, and pulls, comparisons and downloads repeat meanwhile.
 
@@ -74,3 +76,16 @@ crashed, so that is gone too. The remaining losses are races: the last epoch is 
 
 **A mistake:** the learners' class counted as upload utilization, so a monitor that supplied a copy held and declined reads. Real machines showed it as a tail that began with the copies.
 With one group on 128 peers, the storm's worst p99 fell from 2,020 and 1,210 ms to 765 and 678 (two seeds, with other changes in between).
+
+The rest of that tail came from thin uplinks, whose pacer assumes 1 Mbit/s until its probes have met a queue. A learner's copy now gets a quarter of the rate until a probe shows a fast uplink, and a learner stops asking a
+supplier that took over half a second. Together they lowered the worst p99 of that scenario from 1,220 and 725 ms to 540 and 663 (two seeds). We did not measure them separately.
+
+## Bytes
+
+Copies need fewer datagrams, but no fewer bytes. In `storm_gradual` with 128 peers, a copy took 10,800 datagrams and 11.8 MB before, and 8,800 and 12.0 MB after (seed 1). The storm's mean upload was 7.5, 7.9 and 8.9 kB/s
+before, and 9.6, 8.2 and 8.1 after. Seed 1 replaced 26 members before and 32 after. Membership and relays have grown by about 0.25 kB/s, which we did not trace.
+
+## Not measured
+
+We simulated no range above 15 MB. A list of a sixteenth of 54 MB exceeds the first timeout of a comparison, and a throttled copy of that size outlasts the group's wait of 60 s (both computed). The copy then ends at full speed.
+`restart_in_storm` passed with 128 peers and free computation on two seeds, before and after these changes. It was not run on saturated processors.

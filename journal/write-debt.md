@@ -28,6 +28,11 @@ While any sender is a debtor, members neither send nor accept pushes.
 The rule only refuses a write before it is stored, or omits a push. The models in `spec/` already allow any member to miss any write, and none relies on anti-entropy, so we added no model.
 
 The colluders now pay: after four free ones in a configuration, they send four complete writes for each partial one, from the upload that they had before. That is 0.9 records a second.
+**That cap is our choice, and no limit of a real attacker.** It lowers the partial writes 12.6 times and all injected records 2.5 times by construction, so every figure with paying colluders holds only at equal upload.
+The gain is that price: the former rate of partial writes would cost about 220 kB/s for each slot, which a server has.
+
+One run of the full scenario had no cap, and so the former 2.4 records a second. Its upkeep was 2.3 when calm, in minutes without a copy, and 11.3 in the storm, with 28 replaced slots. The capped runs replaced 33 to 43,
+for 11.2 to 13.1. Over the whole run, pushes, fetches and comparisons took 3.0 against 1.7 to 2.2, and 3.5 to 4.1 before any change. One minute of that run had 29 without a single copy, and a lookup p99 of 1,670 ms.
 
 ## Measurements
 
@@ -43,7 +48,7 @@ colluding slots, so differences below 1 are noise.
 | Debts, and each holder withholds a debtor's records (f0c1cdb3) | Pay | 1.2, 1.0 | 5.5, 4.9 |
 | **Debts, no pushes beside a debtor** | Pay | 0.7, 0.9 | 4.5, 5.2 |
 
-The gain is about one datagram, and 2.6 times fewer injected records for the same upload. It is far from the 4 that a run without `corrupt_transfer` saves. What colluders leave at
+The gain is about one datagram. It is far from the 4 that a run without `corrupt_transfer` saves. What colluders leave at
 a few members now arrives with the next handoff, which took up to 19 s instead of 12.
 
 With the full scenario and no pushes at all (a1d49bd7), the storm cost 15.5, 10.2 and 15.0 against 10.7, 12.8 and 12.7 with them: pruning asked every member about every key.

@@ -1,6 +1,7 @@
 package simulate_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,12 +13,28 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
+// A seed decides whether the two groups replace 26 or 32 members, and so moves the ratio by a quarter.
 func TestKnownBugStormMoreThanDoublesTheUpload(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
+	var ratios [3]float64
+	t.Run("seeds", func(t *testing.T) {
+		for index := range ratios {
+			t.Run(strconv.Itoa(index+1), func(t *testing.T) {
+				t.Parallel()
+				ratios[index] = measureUploadRatio(t, uint64(index+1))
+			})
+		}
+	})
+	t.Log("upload ratios:", ratios)
+	knownbug.ExpectMiss(t, "mean upload ratio", (ratios[0]+ratios[1]+ratios[2])/3, 2, 3.5)
+}
+
+// measureUploadRatio returns the mean upload during the storm, divided by that of the minute before.
+func measureUploadRatio(t *testing.T, seed uint64) float64 {
 	loaded, err := scenario.Load("../../../scenarios/storm_gradual.toml")
 	require.NoError(t, err)
-	require.NoError(t, loaded.Override(128, nil))
+	require.NoError(t, loaded.Override(128, &seed))
 	report, err := driver.Run(t.Context(), loaded, simulate.New(simulate.Options{}), driver.Options{Directory: t.TempDir()})
 	require.NoError(t, err)
 	require.True(t, report.Brief.Passed)
@@ -30,6 +47,5 @@ func TestKnownBugStormMoreThanDoublesTheUpload(t *testing.T) {
 		}
 		return sum / count
 	}
-	ratio := computeMeanUpload(60, 660) / computeMeanUpload(0, 60)
-	knownbug.ExpectMiss(t, "upload ratio", ratio, 2, 3.5)
+	return computeMeanUpload(60, 660) / computeMeanUpload(0, 60)
 }
