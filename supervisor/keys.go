@@ -16,7 +16,6 @@ import (
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/keyfile"
 	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
 )
 
 const (
@@ -238,13 +237,31 @@ func removeKey(keys []string, removed string) []string {
 	return slices.DeleteFunc(keys, func(key string) bool { return strings.EqualFold(key, removed) })
 }
 
-// open completes the paths of e and reads the network file.
+// open completes the paths of e and reads the network file, with any newer update that the supervisor has received.
+// Each supervisor has its own copy of the file, and signing an outdated one would bring revoked keys back.
 func (e *NetworkEditor) open() (_ *netfile.File, err error) {
 	if e.DataDirectory, err = fileio.ResolvePath(e.DataDirectory); err != nil {
 		return nil, err
 	}
 	e.RootKeyFile = cmp.Or(e.RootKeyFile, filepath.Join(e.DataDirectory, RootKeyFileName))
-	return netfile.Read(e.NetworkFile)
+	file, err := netfile.Read(e.NetworkFile)
+	if err != nil || file.Root == nil {
+		return file, err
+	}
+	network, err := file.ParseNetwork()
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", e.NetworkFile, err)
+	}
+	update := daemon.ReadSavedUpdate(e.DataDirectory, network)
+	if update == nil {
+		return file, nil
+	}
+	if network.Update == nil {
+		return nil, fmt.Errorf(`%s is an edit of revision %d, but the network has revision %d: undo the edit, run "pollen network update", and edit the result`,
+			e.NetworkFile, network.Revision, update.Revision)
+	}
+	file.AdoptUpdate(update)
+	return file, nil
 }
 
 // save signs file and writes it.
@@ -264,13 +281,7 @@ func (e *NetworkEditor) sign(file *netfile.File) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w at %s", ErrNoRootKey, e.RootKeyFile)
 	}
-	var network *ring.Network
 	if err == nil {
-		network, err = file.ParseNetwork()
-	}
-	if err == nil {
-		// The supervisor may have learned a revision that was signed with a fast clock.
-		file.Root.Revision = daemon.ReadSavedRevision(e.DataDirectory, network)
 		err = file.Sign(rootKey, time.Now())
 	}
 	if err != nil {

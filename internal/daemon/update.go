@@ -35,9 +35,13 @@ func newUpdateFile(directory string, original *ring.Network, logger *slog.Logger
 	return f
 }
 
-// ReadSavedRevision returns the revision of original, or that of a newer update in directory.
-func ReadSavedRevision(directory string, original *ring.Network) uint64 {
-	return newUpdateFile(directory, original, slog.New(slog.DiscardHandler)).load().Revision
+// ReadSavedUpdate returns the update in directory if that is valid and newer than original, and else nil.
+func ReadSavedUpdate(directory string, original *ring.Network) *ring.NetworkUpdate {
+	saved := newUpdateFile(directory, original, slog.New(slog.DiscardHandler)).load()
+	if saved.Revision == original.Revision {
+		return nil
+	}
+	return saved.Update
 }
 
 func addUpdateVersion(value wire.Value) wire.Func {

@@ -3,6 +3,7 @@ package netfile
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/identity"
@@ -51,6 +52,19 @@ func (f *File) Sign(rootKey *identity.Key, now time.Time) error {
 	update.Sign(network.ID, rootKey)
 	f.Root.Signature = hex.EncodeToString(update.Signature[:])
 	return nil
+}
+
+// AdoptUpdate gives f the hosts, the keys and the revision of update. The caller must then Sign it.
+func (f *File) AdoptUpdate(update *ring.NetworkUpdate) {
+	f.Root.Revision, f.Bootstrap = update.Revision, slices.Clone(update.Bootstrap)
+	f.Supervisor.Address, f.Supervisor.Key = update.SupervisorAddress, update.SupervisorKey.String()
+	f.Supervisor.PreviousKeys, f.ExtraSupervisors = nil, nil
+	for _, key := range update.PreviousSupervisorKeys {
+		f.Supervisor.PreviousKeys = append(f.Supervisor.PreviousKeys, key.String())
+	}
+	for _, listed := range update.ListExtraSupervisors() {
+		f.ExtraSupervisors = append(f.ExtraSupervisors, ExtraSupervisor{Address: listed.Address, Key: listed.Key.String()})
+	}
 }
 
 // convertRoot completes network. The local file is trusted even if it was edited after it was
