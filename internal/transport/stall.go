@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"pollen.example/pollen/internal/env"
+)
 
 const (
 	// A process is stalled after stallCallCount overdue calls without an answer that took under timelyDelay.
@@ -8,17 +12,23 @@ const (
 	timelyDelay    = time.Second
 	// stalledRetryInterval then follows the first attempt of a call, and twice that each later one.
 	stalledRetryInterval = 3 * time.Second
+	// stalledTrialInterval separates the calls that start at a relay meanwhile.
+	stalledTrialInterval = 10 * time.Second
 )
 
 // stallDetector notices that nothing answers in time. The queue may be outside the host, where the load signal
 // cannot measure it: replies to retransmitted requests are no samples. More datagrams would only lengthen it.
-type stallDetector struct{ overdueCount int }
+type stallDetector struct {
+	overdueCount        int
+	answeredAt, trialAt time.Duration
+}
 
 func (s *stallDetector) isStalled() bool { return s.overdueCount >= stallCallCount }
 
-// recordOverdue counts c once, when its timer finds it unanswered.
+// recordOverdue counts c once, when its timer finds it unanswered. A timely answer since the start of c shows that its peer
+// is at fault: the dead members of a group are all overdue after the others have answered.
 func (s *stallDetector) recordOverdue(c *call) {
-	if !c.isOverdue && !c.responded && c.attemptCount > 0 && !c.options.IsNamedByRequester {
+	if !c.isOverdue && !c.responded && c.attemptCount > 0 && !c.options.IsNamedByRequester && c.startedAt >= s.answeredAt {
 		c.isOverdue = true
 		s.overdueCount++
 	}
@@ -27,11 +37,16 @@ func (s *stallDetector) recordOverdue(c *call) {
 // recordResponse handles the first response to c.
 func (s *stallDetector) recordResponse(c *call) {
 	if c.respondedAt-c.startedAt < timelyDelay {
-		s.overdueCount = 0
+		s.overdueCount, s.answeredAt = 0, c.respondedAt
 	}
 }
 
 // postponesRetry reports whether the next attempt of c must wait.
 func (s *stallDetector) postponesRetry(c *call, now time.Duration) bool {
 	return s.isStalled() && !c.responded && now-c.request.sentAt < stalledRetryInterval*time.Duration(min(c.attemptCount, 2))
+}
+
+// tryStartTrial reports whether c must start at a relay. Otherwise a stall would never end if only relays work.
+func (s *stallDetector) tryStartTrial(e env.Env, c *call) bool {
+	return s.isStalled() && len(c.contact.Relays) > 0 && !c.options.IsNamedByRequester && env.TryStartInterval(e, &s.trialAt, stalledTrialInterval)
 }
