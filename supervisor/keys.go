@@ -237,7 +237,7 @@ func removeKey(keys []string, removed string) []string {
 	return slices.DeleteFunc(keys, func(key string) bool { return strings.EqualFold(key, removed) })
 }
 
-// open completes the paths of e and reads the network file, with any newer update that the supervisor has received.
+// open completes the paths of e and reads the network file, with the newer update and resets that the supervisor has received.
 // Each supervisor has its own copy of the file, and signing an outdated one would bring revoked keys back.
 func (e *NetworkEditor) open() (_ *netfile.File, err error) {
 	if e.DataDirectory, err = fileio.ResolvePath(e.DataDirectory); err != nil {
@@ -252,15 +252,18 @@ func (e *NetworkEditor) open() (_ *netfile.File, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", e.NetworkFile, err)
 	}
-	update := daemon.ReadSavedUpdate(e.DataDirectory, network)
-	if update == nil {
+	saved := daemon.ReadSavedNetwork(e.DataDirectory, network)
+	if saved.Resets != nil {
+		file.SetResets(saved.Resets)
+	}
+	if saved.Revision == network.Revision {
 		return file, nil
 	}
 	if network.Update == nil {
 		return nil, fmt.Errorf(`%s is an edit of revision %d, but the network has revision %d: undo the edit, run "pollen network update", and edit the result`,
-			e.NetworkFile, network.Revision, update.Revision)
+			e.NetworkFile, network.Revision, saved.Revision)
 	}
-	file.AdoptUpdate(update)
+	file.AdoptUpdate(saved.Update)
 	return file, nil
 }
 

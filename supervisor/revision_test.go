@@ -16,13 +16,19 @@ import (
 	"pollen.example/pollen/supervisor"
 )
 
-// saveUpdate stores the update of file in dataDirectory, as a supervisor does when a peer sends it.
+// saveUpdate stores the update and the resets of file in dataDirectory, as a supervisor does when a peer sends it.
 func saveUpdate(t *testing.T, dataDirectory string, file *netfile.File) *ring.Network {
 	network, err := file.ParseNetwork()
 	require.NoError(t, err)
-	path := filepath.Join(dataDirectory, fmt.Sprintf("network-update-%x", network.ID[:8]))
-	const formatVersion = 1
-	require.NoError(t, os.WriteFile(path, append([]byte{formatVersion}, wire.Encode(network.Update)...), 0o600))
+	writeFile := func(kind string, value wire.Value) {
+		const formatVersion = 1
+		path := filepath.Join(dataDirectory, fmt.Sprintf("network-%s-%x", kind, network.ID[:8]))
+		require.NoError(t, os.WriteFile(path, append([]byte{formatVersion}, wire.Encode(value)...), 0o600))
+	}
+	writeFile("update", network.Update)
+	if network.Resets != nil {
+		writeFile("resets", network.Resets)
+	}
 	return network
 }
 
@@ -57,6 +63,13 @@ func TestEditOfAnOutdatedCopyKeepsTheChangesOfOtherMachines(t *testing.T) {
 	require.NoError(t, f.PrepareKey())
 	require.NoError(t, f.UpdateHosts("127.0.0.4:7400", []string{"127.0.0.5:7401"}))
 	expected := readFile()
+	network, err := expected.ParseNetwork()
+	require.NoError(t, err)
+	rootKey, err := keyfile.Load(filepath.Join(f.DataDirectory, supervisor.RootKeyFileName))
+	require.NoError(t, err)
+	resets, err := network.Resets.Append(network.ID, rootKey, rootKey.ID(), []ring.ResetRange{{}}, time.Now())
+	require.NoError(t, err)
+	expected.SetResets(resets)
 	saveUpdate(t, f.DataDirectory, expected)
 
 	require.NoError(t, outdated.Write(f.NetworkFile))

@@ -35,13 +35,9 @@ func newUpdateFile(directory string, original *ring.Network, logger *slog.Logger
 	return f
 }
 
-// ReadSavedUpdate returns the update in directory if that is valid and newer than original, and else nil.
-func ReadSavedUpdate(directory string, original *ring.Network) *ring.NetworkUpdate {
-	saved := newUpdateFile(directory, original, slog.New(slog.DiscardHandler)).load()
-	if saved.Revision == original.Revision {
-		return nil
-	}
-	return saved.Update
+// ReadSavedNetwork returns a copy of original, with the update and the resets in directory if those are newer and valid.
+func ReadSavedNetwork(directory string, original *ring.Network) *ring.Network {
+	return newUpdateFile(directory, original, slog.New(slog.DiscardHandler)).load()
 }
 
 func addUpdateVersion(value wire.Value) wire.Func {
