@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/loader"
 	"pollen.example/pollen/internal/ring"
 	"pollen.example/pollen/internal/store"
@@ -40,6 +41,23 @@ func TestResetWithMembersGoneSignsNothingWithoutEverySupervisor(t *testing.T) {
 	require.ErrorIs(t, err, loader.ErrUnavailable)
 	require.ErrorContains(t, err, "remove-supervisor")
 	require.Nil(t, o.file.Resets)
+}
+
+func TestResetWithAnOutdatedFileNeedsNoRemovedSupervisor(t *testing.T) {
+	slowtest.Skip(t)
+	o := startSupervisedOperator(t, 2)
+	removed := o.ExtraSupervisors[0]
+	removed.Host.Kill()
+	update := &ring.NetworkUpdate{
+		Revision: o.Parameters.Revision + 1, RootKey: cluster.RootKey.ID(), PreviousSupervisorKeys: []identity.ID{removed.Key.ID()},
+		SupervisorKey: o.Parameters.Supervisor.ID, SupervisorAddress: o.Parameters.Supervisor.Address.String(),
+	}
+	update.Sign(o.Parameters.ID, cluster.RootKey)
+	require.True(t, o.Parameters.ApplyUpdate(update))
+	o.RestartSupervisor()
+	cluster.CrashPeers(o.Peers)
+	o.AddPeers(30)
+	o.requireReset(discardRequest, loader.OutcomeDiscarded)
 }
 
 // The old group and one supervisor, which renews its write leases, are cut off just before the reset is signed.

@@ -51,7 +51,7 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 	}
 	// The search supplies members, and its calls bring a replaced key of the supervisor.
 	l.Node.Router.Resolve(l.Prefixes[0].NextKey(), false, func(*ring.Proof, error) {
-		supervisors := l.Network.ListSupervisors()
+		supervisors, revision := l.Network.ListSupervisors(), l.Network.Revision
 		contacts := slices.Concat(
 			supervisors,
 			l.Network.Bootstrap,
@@ -67,6 +67,9 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 				}
 				switch {
 				case remainingCount > 0:
+				case len(supervisorErrs) > 0 && l.Network.Revision != revision:
+					// The update may have removed the silent supervisors.
+					l.fetchResets(onDone)
 				case len(supervisorErrs) == len(supervisors):
 					l.finish(errors.Join(supervisorErrs...))
 				case len(supervisorErrs) > 0 && l.MembersGone:
@@ -89,6 +92,9 @@ func (l *loader) fetchList(contact ring.Contact, onDone func(*ring.ResetList, er
 		contact.ID = cmp.Or(contact.ID, id)
 		request, options := &message.NetworkRevision{Revision: l.Network.Revision}, rpc.CallOptions{Timeout: pollTimeout}
 		rpc.Call(l.Node.Transport, contact, request, options, func(reply *message.NetworkRevision, err error) {
+			if err == nil && reply.Revision > l.Network.Revision {
+				l.Node.FetchNetworkUpdate(contact)
+			}
 			if err != nil || reply.Resets == nil || reply.Resets.Verify(l.Network) != nil {
 				onDone(nil, err)
 				return

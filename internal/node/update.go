@@ -52,3 +52,10 @@ func (n *Node) searchForSupervisor() {
 		n.updates.SearchForSupervisor()
 	}
 }
+
+// FetchNetworkUpdate asks peer for a newer update or list of resets, unless the network is fixed.
+func (n *Node) FetchNetworkUpdate(peer ring.Contact) {
+	if n.updates != nil {
+		n.updates.CheckPeer(peer)
+	}
+}
