@@ -19,16 +19,15 @@ const (
 // stallDetector notices that nothing answers in time. The queue may be outside the host, where the load signal
 // cannot measure it: replies to retransmitted requests are no samples. More datagrams would only lengthen it.
 type stallDetector struct {
-	overdueCount        int
-	answeredAt, trialAt time.Duration
+	overdueCount int
+	trialAt      time.Duration
 }
 
 func (s *stallDetector) isStalled() bool { return s.overdueCount >= stallCallCount }
 
-// recordOverdue counts c once, when its timer finds it unanswered. A timely answer since the start of c shows that its peer
-// is at fault: the dead members of a group are all overdue after the others have answered.
+// recordOverdue counts c once, when its timer finds it unanswered.
 func (s *stallDetector) recordOverdue(c *call) {
-	if !c.isOverdue && !c.responded && c.attemptCount > 0 && !c.options.IsNamedByRequester && c.startedAt >= s.answeredAt {
+	if !c.isOverdue && !c.responded && c.attemptCount > 0 && !c.options.IsNamedByRequester {
 		c.isOverdue = true
 		s.overdueCount++
 	}
@@ -37,7 +36,7 @@ func (s *stallDetector) recordOverdue(c *call) {
 // recordResponse handles the first response to c.
 func (s *stallDetector) recordResponse(c *call) {
 	if c.respondedAt-c.startedAt < timelyDelay {
-		s.overdueCount, s.answeredAt = 0, c.respondedAt
+		s.overdueCount = 0
 	}
 }
 
