@@ -149,6 +149,9 @@ func (m *SharedRead) ComputeID() ring.Hash {
 	return sha256.Sum256(binary.AppendUvarint(append(id[:], m.VoteCount), uint64(m.Skipped)))
 }
 
+// MaxRoundTime covers a quorum that needs members on congested links.
+const MaxRoundTime = 800 * time.Millisecond
+
 // ReadAck is the immediate answer to a SharedRead.
 type ReadAck struct {
 	// IsMember says that the sender votes on the first key, in Ref.
@@ -156,6 +159,8 @@ type ReadAck struct {
 	Ref      ring.Ref
 	// HoldMillis is the longest time for which the read may wait for others to share its round.
 	HoldMillis uint16
+	// RoundMillis is the duration of the sender's recent rounds, of which a client believes up to MaxRoundTime.
+	RoundMillis uint16
 	// HasNewer says that the sender holds a version above SharedRead.Known.
 	HasNewer bool
 	// Records is in the order of the keys, with nil for each record that is absent, known, or left out for its size.
@@ -166,6 +171,7 @@ type ReadAck struct {
 func (m *ReadAck) Code(c *wire.Codec) {
 	c.Flags(&m.IsMember, &m.HasNewer)
 	wire.Uint(c, &m.HoldMillis)
+	wire.Uint(c, &m.RoundMillis)
 	m.Ref.Code(c)
 	wire.SliceFunc(c, &m.Records, MaxReadKeys, wire.Optional[record.Record])
 }

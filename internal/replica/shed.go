@@ -12,8 +12,8 @@ import (
 const (
 	// Reads of a hot key are shed while the upload queue holds more than minShedDelay.
 	minShedDelay = 50 * time.Millisecond
-	// The upload for one vote, one signed vote, and one shared read with its part of a round, in bytes.
-	voteSize, signedVoteSize, sharedReadSize = 100, 190, 8000
+	// The upload for one vote, one signed vote, and one pooled read at an entry, in bytes.
+	voteSize, signedVoteSize, sharedReadSize = 100, 190, 1000
 	// delegatedWeight is the number of direct reads that one shared read counts as in tierRates.
 	delegatedWeight = 3
 	// A direct read of a hot key is shed while hotUploadRate has a backlog of maxVoteBacklog. A shared

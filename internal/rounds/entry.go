@@ -28,6 +28,11 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		request.Reply(&message.ReadAck{})
 		return
 	}
+	s.announceCongestion(config)
+	if len(m.Entries) > 1 && !request.IsLocal && s.isDispensable(config) {
+		// The client replaces a silent entry before any reply would reach it.
+		return
+	}
 	id := m.ComputeID()
 	known := s.reads[id]
 	if known == nil && s.voter.ShedSharedRead(request, m) {
@@ -54,7 +59,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		}
 		s.startRead(read, m)
 	}
-	ack := &message.ReadAck{IsMember: true, Ref: config.Ref}
+	ack := &message.ReadAck{IsMember: true, Ref: config.Ref, RoundMillis: uint16(min(s.load.roundTime, message.MaxRoundTime).Milliseconds())}
 	if read.isPooled {
 		ack.HoldMillis = uint16(s.computeHoldLimit().Milliseconds())
 	}
@@ -88,7 +93,7 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 	if read.isLed || read.relay != nil {
 		return
 	}
-	if len(m.Entries) == 0 || m.VoteCount > 0 {
+	if len(m.Entries) == 0 && !s.isDispensable(read.config) || m.VoteCount > 0 {
 		if m.Ref == read.config.Ref {
 			read.voteCount, read.skipped = int(m.VoteCount), m.Skipped
 		}
@@ -113,12 +118,12 @@ func (s *Server) routeRead(read *servedRead) {
 	compareTrust := func(a, b int) int { return cmp.Compare(levels[a], levels[b]) }
 	if !read.isPooled && len(read.entries) > 0 && !s.shouldPool(read) {
 		nearest := slices.MinFunc(read.entries, compareTrust)
-		if levels[nearest] < suspected && s.offerRead(read, nearest) {
+		if levels[nearest] < congested && s.offerRead(read, nearest) {
 			return
 		}
 	}
 	read.isPooled = true
-	if slices.Index(read.entries, read.config.FindSlot(s.transport.Self())) >= message.MaxPooledEntries {
+	if s.countBetterEntries(read, &levels) >= message.MaxPooledEntries {
 		return
 	}
 	candidates := listPoolCandidates(read.config)
@@ -130,6 +135,13 @@ func (s *Server) routeRead(read *servedRead) {
 	}
 	// The admission of the read has shown that the local queues are short enough.
 	s.leadRead(read, s.computeHold())
+}
+
+// countBetterEntries returns the number of entries of read that precede the local peer. Congested and suspected ones come last.
+func (s *Server) countBetterEntries(read *servedRead, levels *[ring.MaxGroupSize]distrust) int {
+	entries := slices.Clone(read.entries)
+	slices.SortStableFunc(entries, func(a, b int) int { return cmp.Compare(max(levels[a], accusedOnce), max(levels[b], accusedOnce)) })
+	return slices.Index(entries, read.config.FindSlot(s.transport.Self()))
 }
 
 // listPoolCandidates returns the monitors in an order that survives a change of the others. It depends on the range, so

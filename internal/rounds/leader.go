@@ -43,6 +43,7 @@ func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead)
 	}
 	slot := -1
 	if config != nil {
+		s.announceCongestion(config)
 		slot = config.FindSlot(request.From)
 	}
 	switch {

@@ -52,6 +52,8 @@ type Server struct {
 	queues  map[ring.Ref]*queue
 	peers   *lru.Cache[identity.ID, *peerState]
 	load    loadState
+	// announcements holds the time of the latest announceCongestion in each configuration.
+	announcements *lru.Cache[ring.Ref, time.Duration]
 }
 
 // Serve registers a Server in mux.
@@ -60,6 +62,7 @@ func Serve(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, key *id
 		env: e, transport: t, networkID: networkID, signer: voteauth.NewSigner(key, networkID), voter: voter,
 		reads: map[ring.Hash]*servedRead{}, relayed: map[relayKey]*relay{}, queues: map[ring.Ref]*queue{},
 		peers: lru.New[identity.ID, *peerState](maxPeers), load: loadState{share: 1},
+		announcements: lru.New[ring.Ref, time.Duration](maxPeers / ring.MaxGroupSize),
 	}
 	rpc.Handle(mux, s.handleSharedRead)
 	rpc.Handle(mux, s.handleRelayedRead)

@@ -3,6 +3,7 @@ package rounds
 import (
 	"time"
 
+	"pollen.example/pollen/internal/env"
 	"pollen.example/pollen/internal/identity"
 	"pollen.example/pollen/internal/message"
 	"pollen.example/pollen/internal/ratelimit"
@@ -17,6 +18,10 @@ const (
 	// A suspicion lasts minSuspicion, and four times as long at each repetition. A repetition is forgiven after maxSuspicion.
 	minSuspicion, maxSuspicion = time.Minute, 30 * time.Minute
 	maxSuspicionCount          = 3
+	// minFastMonitors exceeds the colluders among the monitors of most groups.
+	minFastMonitors = 5
+	// A congested monitor tells the others once in congestionInterval, and they believe it for congestionLifetime.
+	congestionInterval, congestionLifetime = 8 * time.Second, 20 * time.Second
 )
 
 // distrust orders the candidates for a leader. A single accusation may come from a faulty monitor.
@@ -25,8 +30,17 @@ type distrust uint8
 const (
 	trusted distrust = iota
 	accusedOnce
+	// congested is the level of a monitor that has accused itself.
+	congested
 	suspected
 )
+
+func (d distrust) addAccusation() distrust {
+	if d == trusted {
+		return accusedOnce
+	}
+	return suspected
+}
 
 // leaderState is what an entry has observed of one leader.
 type leaderState struct {
@@ -36,6 +50,7 @@ type leaderState struct {
 	// suspectedUntil follows a local observation. suspicionCount also counts accusations, of which the last ends at clearedAt.
 	suspectedUntil, clearedAt          time.Duration
 	suspicionCount                     int
+	congestedUntil                     time.Duration
 	shares                             message.Shares
 	advertisedAt, pingedAt, repeatedAt time.Duration
 }
@@ -55,10 +70,41 @@ func (s *Server) rateCandidates(config *ring.Config) [ring.MaxGroupSize]distrust
 			credible = credible.Without(slot)
 		}
 	}
-	if credible == monitors {
-		return levels
+	if credible != monitors {
+		levels = s.countAccusations(config, credible)
 	}
-	return s.countAccusations(config, credible)
+	for slot := range monitors.All() {
+		if state, _ := s.peers.Peek(config.Members[slot].ID); state != nil && s.env.Now() < state.asLeader.congestedUntil {
+			levels[slot] = max(levels[slot], congested)
+		}
+	}
+	return levels
+}
+
+// isDispensable reports whether the local link is congested while those of minFastMonitors others are not. Under a general overload, nobody is.
+func (s *Server) isDispensable(config *ring.Config) bool {
+	if !s.transport.IsLinkCongested() {
+		return false
+	}
+	levels, fastCount := s.rateCandidates(config), 0
+	for slot := range config.Monitors().All() {
+		if levels[slot] < congested {
+			fastCount++
+		}
+	}
+	return fastCount >= minFastMonitors
+}
+
+// announceCongestion makes the monitors of config pass over the local peer while its link is congested. Each of its rounds would
+// have that delay three times, and fill the uplink that its own lookups need.
+func (s *Server) announceCongestion(config *ring.Config) {
+	announcedAt, _ := s.announcements.Get(config.Ref)
+	if !s.transport.IsLinkCongested() || !env.TryStartInterval(s.env, &announcedAt, congestionInterval) {
+		return
+	}
+	s.announcements.Add(config.Ref, announcedAt)
+	s.openPeer(s.transport.Self()).asLeader.congestedUntil = s.env.Now() + congestionLifetime
+	s.sendAccusation(config, s.transport.Self(), congestionLifetime)
 }
 
 // countAccusations combines the local suspicions with the accusations of the monitors in accusers.
@@ -76,7 +122,7 @@ func (s *Server) countAccusations(config *ring.Config, accusers ring.Slots) (lev
 			continue
 		}
 		if accused := config.FindSlot(state.accusation.accused); accused >= 0 {
-			levels[accused] = min(levels[accused]+1, suspected)
+			levels[accused] = levels[accused].addAccusation()
 		}
 	}
 	return levels
@@ -136,9 +182,13 @@ func (s *Server) suspectLeader(r *relay, duration time.Duration) {
 		former.suspectedUntil = 0
 	}
 	*own = accusation{r.leader, now + duration}
+	s.sendAccusation(config, r.leader, duration)
+}
+
+func (s *Server) sendAccusation(config *ring.Config, leader identity.ID, duration time.Duration) {
 	for slot := range config.Monitors().All() {
 		if config.Members[slot].ID != s.transport.Self() {
-			s.transport.Send(config.Contact(slot), &message.Accusation{Ref: config.Ref, Leader: r.leader, Seconds: uint16(duration.Seconds())})
+			s.transport.Send(config.Contact(slot), &message.Accusation{Ref: config.Ref, Leader: leader, Seconds: uint16(duration.Seconds())})
 		}
 	}
 }
@@ -149,6 +199,10 @@ func (s *Server) handleAccusation(request *rpc.Request, m *message.Accusation) {
 		return
 	}
 	now, duration := s.env.Now(), min(time.Duration(m.Seconds)*time.Second, maxSuspicion)
+	if m.Leader == request.From {
+		s.openPeer(m.Leader).asLeader.congestedUntil = now + duration
+		return
+	}
 	s.openPeer(request.From).accusation = accusation{m.Leader, now + duration}
 	s.openPeer(m.Leader).asLeader.noteSuspicion(now, duration)
 }

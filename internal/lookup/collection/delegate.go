@@ -34,6 +34,8 @@ const (
 	busySlack                        = 150 * time.Millisecond
 	// From an ackDelay of congestedAckDelay, a read replaces no entry and has one attempt in each round. The measure lasts for ackDelayLifetime.
 	congestedAckDelay, maxAckDelay, ackDelayLifetime = 300 * time.Millisecond, 2 * time.Second, time.Minute
+	// maxLinkDelay is about the largest buffer of a home router.
+	maxLinkDelay = time.Second
 	// entrySearchDelay is the time without entries after which a read searches for the route itself.
 	entrySearchDelay = time.Second
 )
@@ -298,9 +300,19 @@ func (c *Collector) getAckDelay() time.Duration {
 }
 
 // isCongested reports whether even the most punctual entries of the latest reads were late. Further requests would prolong that.
-func (c *Collector) isCongested() bool { return c.getAckDelay() > congestedAckDelay }
+func (c *Collector) isCongested() bool {
+	return c.getAckDelay() > congestedAckDelay && !c.hasLinkDelay()
+}
+
+// hasLinkDelay reports whether other traffic keeps a queue in the local link. That delays each request once, however many there are.
+func (c *Collector) hasLinkDelay() bool {
+	return c.transport.IsLinkCongested() && c.getAckDelay() < maxLinkDelay && c.env.GetProcessorUtilization() < highUtilization
+}
 
 func (c *Collector) estimateSlack() time.Duration {
+	if c.hasLinkDelay() {
+		return max(c.getAckDelay()+busySlack-fanout.ComputeLoadExtension(c.transport), 0)
+	}
 	if c.env.GetProcessorUtilization() > busyUtilization {
 		return max(2*c.getAckDelay(), busySlack)
 	}
@@ -313,6 +325,8 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	collector, previous := c.collector, c.delegate.latest
 	isFailing := c.target != nil && collector.hasFailedRecently(c.target.Route)
 	switch {
+	case collector.hasLinkDelay() && !isBusy && collector.readCount <= smallBurst && (isFailing || leadsItself):
+		return 2
 	case isBusy || collector.readCount > largeBurst || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
 		return 1
 	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
