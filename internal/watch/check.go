@@ -74,7 +74,7 @@ func (s *Set) reviewAges() {
 	var shareable []*subscription
 	for _, w := range slices.Clone(s.watches) {
 		age, next := now-w.verifiedAt, w.findNextSubscription()
-		isQueued := slices.ContainsFunc(w.subscriptions[:], func(other subscription) bool { return other.isQueued })
+		isCheckQueued := slices.ContainsFunc(w.subscriptions[:], func(other subscription) bool { return other.isQueued && other.isUrgent })
 		switch {
 		case len(w.listeners) == 0:
 			// A callback has removed the watch.
@@ -83,7 +83,7 @@ func (s *Set) reviewAges() {
 				w.schedulePoll(0)
 			}
 			w.reportError(errUnverified)
-		case !w.isFresh || isQueued:
+		case !w.isFresh || isCheckQueued:
 		case age >= maxAge-(marginStepCount-readStep)*step && w.cancelRead == nil:
 			w.schedulePoll(0)
 		case next == nil || w.checkAt == 0:

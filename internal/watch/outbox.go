@@ -72,7 +72,7 @@ func (s *Set) enqueueRenewal(renewed *subscription, isUrgent bool) {
 		kind = urgentRenewal
 	}
 	b := s.openBatch(renewed.member, kind)
-	b.subscriptions, renewed.isQueued = append(b.subscriptions, renewed), true
+	b.subscriptions, renewed.isQueued, renewed.isUrgent = append(b.subscriptions, renewed), true, kind == urgentRenewal
 }
 
 // shareRenewal renews a subscription early if that needs no further datagram.

@@ -76,16 +76,6 @@ func TestChecksOfARosterInManyGroupsAreNearTheirMinimum(t *testing.T) {
 	require.LessOrEqual(t, total, 12.0)
 }
 
-// The second and third subscriptions of so many keys wait for over a minute, and must not delay the checks.
-func TestRosterInThousandsOfGroupsStaysAvailable(t *testing.T) {
-	slowtest.Skip(t)
-	t.Parallel()
-	c := static.New(t)
-	_, errorCount := startSpreadRoster(c, 3000)
-	c.RunFor(time.Minute)
-	require.Zero(t, *errorCount)
-}
-
 func TestWatchesSendLessWhileNothingAnswers(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()

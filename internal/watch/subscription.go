@@ -35,14 +35,15 @@ const (
 // subscription is the lease at one member.
 type subscription struct {
 	watch *watch
-	// member is zero before the first request. The subscription moves to another one with the first request from movesAt.
+	// member is zero before the first request. The subscription moves to another one with the first request from movesAt,
+	// which is zero if it must move first.
 	member  ring.Contact
 	movesAt time.Duration
 	// sent is the state in the latest request, which left at sentAt. The lease needs a renewal by renewAt.
 	sent            message.WatchedState
 	sentAt, renewAt time.Duration
-	// isQueued and isInFlight describe its request in the outbox.
-	isQueued, isInFlight bool
+	// isQueued and isInFlight describe its request in the outbox, and isUrgent its queue.
+	isQueued, isInFlight, isUrgent bool
 	// notification is the newest one of member.
 	notification message.Notification
 	failureCount int
@@ -87,19 +88,23 @@ func (s *subscription) renew(isUrgent bool) {
 	if s.isQueued || s.isInFlight {
 		return
 	}
-	if set.env.Now() >= s.movesAt && !s.move() {
+	if set.env.Now() >= s.movesAt {
+		s.move()
+	}
+	// A large roster has more ranges than the router has routes, and a member that answers needs none.
+	if s.movesAt == 0 {
 		s.handleFailure()
 		return
 	}
 	set.enqueueRenewal(s, isUrgent)
 }
 
-// move chooses another member for s, so that one that withholds is replaced. It fails without a route.
-func (s *subscription) move() bool {
+// move chooses another member for s, so that one that withholds is replaced. It does nothing without a route.
+func (s *subscription) move() {
 	w, set := s.watch, s.watch.set
 	route := set.router.FindRoute(w.key)
 	if route == nil {
-		return false
+		return
 	}
 	if set.relays == nil {
 		set.relays = startRelays(set, route)
@@ -118,7 +123,6 @@ func (s *subscription) move() bool {
 		s.endLease()
 	}
 	s.member, s.movesAt, s.notification = member, set.env.Now()+tenure, message.Notification{}
-	return true
 }
 
 // getSalt returns the same value for one tenure, so that the keys of one range meet at the same members and share their requests.

@@ -73,8 +73,8 @@ type entryExchange struct {
 	// unverified is a result whose configuration is not known yet, or nil.
 	unverified                         *message.ReadResult
 	ackCount, resultCount, supplyCount int
-	// hold and hasNewer are as in message.ReadAck.
-	hold               time.Duration
+	// hold, roundTime and hasNewer are as in message.ReadAck.
+	hold, roundTime    time.Duration
 	isMember, hasNewer bool
 	// isForged says that a result had more invalid votes than faulty members can cause.
 	hasDelivered, hasInvalidVotes, isForged bool
@@ -228,13 +228,28 @@ func (d *delegation) findFastestReply() (fastest time.Duration) {
 func (d *delegation) restartResultWait() {
 	c, timeout, rtt := d.collector, silenceTimeout+d.slack, min(d.findFastestReply(), overload.MaxQueueDelay)
 	if rtt != 0 {
-		timeout = roundTimeout + d.estimateHold()*3/2 + d.slack
+		timeout = max(roundTimeout, rpc.AddTimeoutMargin(d.estimateRoundTime())) + d.estimateHold()*3/2 + d.slack
 	}
 	timeout = rpc.AddTimeoutMargin(rtt) + max(timeout, 3*rtt) + fanout.ComputeLoadExtension(c.transport)
 	if d.resultWait != nil {
 		d.resultWait.End()
 	}
 	d.resultWait = d.hedger.Add(d.askedAt + timeout - c.env.Now())
+}
+
+// estimateRoundTime returns the lower median of the round times that the entries have named.
+func (d *delegation) estimateRoundTime() time.Duration {
+	var times []time.Duration
+	for _, e := range d.entries {
+		if e.roundTime > 0 {
+			times = append(times, e.roundTime)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
 
 // estimateHold returns the upper median of the holds that the entries have named.
@@ -307,6 +322,7 @@ func (d *delegation) handleAck(e *entryExchange, ack *message.ReadAck) {
 	}
 	if !e.isMember {
 		e.ref, e.isMember, e.hold = ack.Ref, true, min(time.Duration(ack.HoldMillis)*time.Millisecond, message.MaxHold)
+		e.roundTime = min(time.Duration(ack.RoundMillis)*time.Millisecond, message.MaxRoundTime)
 	}
 	e.hasNewer = ack.HasNewer && len(ack.Records) == 0
 	d.addRecords(e, ack)
