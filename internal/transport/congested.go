@@ -10,8 +10,9 @@ const (
 	// congestedRTT is above the round trip to the nearer peers of any home link without a queue.
 	congestedRTT = 400 * time.Millisecond
 	// minSlowReplyCount slow replies without a fast one show that the delay is local. That holds for congestionLifetime.
-	minSlowReplyCount  = 6
-	congestionLifetime = time.Minute
+	minSlowReplyCount    = 6
+	congestionLifetime   = time.Minute
+	saturatedUtilization = 0.8
 )
 
 // congestionState detects a standing queue in the local access link. The excess over earlier round trips cannot, because the
@@ -31,7 +32,8 @@ func (c *congestionState) addRoundTrip(now, rtt time.Duration) {
 	}
 }
 
-// IsLinkCongested implements rpc.Transport.
+// IsLinkCongested implements rpc.Transport. A busy local processor suggests that the slow replies come from a general overload.
 func (t *Endpoint) IsLinkCongested() bool {
-	return t.congestion.slowReplyCount >= minSlowReplyCount && env.IsRecent(t.congestion.slowAt, t.env.Now(), congestionLifetime)
+	isSlow := t.congestion.slowReplyCount >= minSlowReplyCount && env.IsRecent(t.congestion.slowAt, t.env.Now(), congestionLifetime)
+	return isSlow && t.env.GetProcessorUtilization() < saturatedUtilization
 }

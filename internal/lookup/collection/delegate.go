@@ -306,7 +306,7 @@ func (c *Collector) isCongested() bool {
 
 // hasLinkDelay reports whether other traffic keeps a queue in the local link. That delays each request once, however many there are.
 func (c *Collector) hasLinkDelay() bool {
-	return c.transport.IsLinkCongested() && c.getAckDelay() < maxLinkDelay && c.env.GetProcessorUtilization() < highUtilization
+	return c.transport.IsLinkCongested() && c.getAckDelay() < maxLinkDelay
 }
 
 func (c *Collector) estimateSlack() time.Duration {
