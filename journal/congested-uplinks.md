@@ -107,3 +107,41 @@ From 680 s on, it had 1,089 failed lookups and each of the others about 50. In t
 
 41e9fb1 held every window, on eight such machines: 1,400 ms, 99.1%, 98.4% and 897 ms in the first four rows. The busiest machine used 58% of its processor time.
 The build and the number of cores both changed, so we cannot say which mattered, and the margin after the resume is small.
+
+## With shared rounds
+
+Certified reads are gone, so each read needs 43 timely votes. With 30% congested and 5% colluders, about half of the groups need a congested vote, and their rounds take 680 ms. That is the floor, and it leaves
+time for one failover within 2 s, but not for two.
+
+The unchanged scenario with 400 simulated peers, seed 1, had a p99 over all clients of 3.7 to 7.5 s from the congestion on, and under the flood 5% of the operations failed. We stopped it at 360 s, because its simulated disks took 15 GB.
+The figures below are from a shorter version: 256 peers with 20 records each, congestion from 0 s, one hot key with 120 lookups a second from 40 s, and the flood from 80 s to 120 s. A temporary build logged each round, relay and slow lookup.
+
+| What the traces showed | Change |
+|---|---|
+| Congested peers led 10 to 22% of the rounds. Those took 1,360 ms at the median, besides 650 ms for the result, and the pacer of such a leader fell to 15 kB/s | A peer knows that its link is congested after six replies above 400 ms and no faster one. It tells the other monitors by accusing itself, which harms nobody else if it lies |
+| Clients gave up after about 930 ms, just before the result, and each retry started rounds of its own | An entry names the duration of its rounds |
+| Monitors with 6 kB/s left spent it on acknowledgements and results, and their own lookups failed | A congested entry ignores reads that have other entries, and declines to lead, while five other monitors are fast |
+| A congested client took its constant delay for an overload, and asked one or two entries | It keeps its entries while the delay is below 1 s |
+| Entries referred the hot key to aggregators above 7 reads a second each, and those needed 2 s or more | A pooled read counts as 1 kB instead of 8. `hot_key.toml` with 512 peers and a crowd of 20 s has a p99 of 1,360 ms, against 1,320 |
+
+The cells are the p99 of unaffected clients in ms, for seeds 2 and 3. The limit is 2,000, and the report names only values above it.
+
+| Build | Congestion | With the hot key | With the flood | Affected clients' worst share of successes |
+|---|--:|--:|--:|--:|
+| Before | 2,230; 2,590 | 3,540; 3,010 | 6,380; 4,480 | 93.1%; passes |
+| The first two changes | Both pass | 2,490; 2,170 | 4,580; 4,190 | 97.0%; 96.3% |
+| All five, and a shorter result timeout for congested clients | Both pass | 2,490; 2,270 | 3,840; 3,420 | Both pass |
+| **All five, with the decline, and without that timeout** | Passes; 2,500 | 2,850; 2,620 | 3,870; 5,040 | Both pass |
+| Also a third entry that relays, round times from relayed results, and hot reads shed from 200 ms of queue instead of 50 | Passes; 2,620 | 2,980; 2,990 | 4,270; 3,650 | Both pass |
+
+Other commits arrived between the rows, and each changes which peers are congested, so the last three rows may differ only by noise. We did not measure the changes within a row separately. The last row was dropped as no better.
+The suspension of 15% of the peers passes both of its windows by itself (seed 1).
+
+**Wrong guesses.** The shorter timeout tripled the datagrams of a read when all members were slow, because a new client cannot tell that from its own link. Without a test of the local processor, saturated peers took themselves for congested, and
+the successful lookups of `TestKnownBugOverloadWithChurnServesFewLookups` fell from 6.0% to 4.9%. The excess over earlier round trips is no use as the signal: it was near zero for a tenth of the congested leaders.
+
+**The target is missed.** Under the flood the p99 is twice the limit and six times the floor, and nothing here ran on real processes. The slow lookups that remain, by their traces:
+
+- The hot key still moves to aggregators when an entry's queue is briefly long. They have no notion of congestion, and their timeouts assume a round of 350 ms.
+- Colluders and silent congested peers are together 44% of the entries, so some first attempts have no working one.
+- One invalid MAC costs a second round of 700 ms, because a result has no spare votes. A leader could wait for two more in a round that is slow anyway.

@@ -88,7 +88,7 @@ A model that wrote none of those changes found these.
 
 | What was loosened | Now |
 |---|---|
-| The promise check excused every "unavailable" of a watch that ended within 20 s | It [does so only beside a slow get](promise-check-in-ci.md#watch-events-on-saturated-processors) of the same daemon. That remains weaker than the original rule, which fails by chance on saturated processors |
+| The promise check excused every "unavailable" of a watch that ended within 20 s | It [does so only beside a slow get](promise-check-in-ci.md#watch-events-on-saturated-processors) of the same daemon. The original rule [is back](watch-checks.md#the-strict-promise-check) |
 | The fixture of the rollback tests got a sentinel, so they passed without the rule of the lock file | They also run without one, like a supervisor, and one fails without that rule |
 | The two tests of restored arbiters got a mock supervisor | They also run without it. The groups then take no generation, and the other checks hold |
 | `TestUnusedReservationDelaysNoPutOfANameThatIsAhead` lost its leads of 15, 21 and 40 s, and only 21 s became an expected failure | The expected failure has all three |

@@ -39,15 +39,19 @@ notifiers lie, which the documents promise, so they stay.
 We expected the watch's own limit of 32 reads to be the cause. It was the window: a lookup there takes 230 ms, and 24 keys share one round, so 40 reads were less than two rounds. A watch uses three quarters
 of the window, to leave room for the application. 8,192 first states take 18 s.
 
+**Open.** In `roster_idle.toml`, cut to 600 s, 100 peers start 300 watches each at the same instant in two groups. The run passes with a mean upload of 1,192 B/s, but 41 first reads of four peers timed out. We did not trace them;
+the larger first burst is the suspect. A roster in thousands of groups is not measured: the router keeps 1,024 routes, and the static cluster cannot search for the others. Reading the code for that case showed that checks would wait behind
+second and third subscriptions, which is fixed without a test.
+
 ## When nothing answers
 
 After six timeouts without any answer, requests wait in their queues. Only the relays are pinged, at an eighth of the silence so far, and one read starts every two minutes. With one a minute, a single watch sent more than when calm.
 
 | Keys, each in its own group | Client's datagrams a second: calm | First minute of the outage | Next ten minutes |
 |--:|--:|--:|--:|
-| 1 | 0.36 | 1.6 | 0.36 |
+| 1 | 0.36 | 1.6 | 0.35 |
 | 30 | 1.2 | 3.2 | 0.40 |
-| 300 | 7.1 | 2.6 | 0.41 |
+| 300 | 7.0 | 2.7 | 0.41 |
 
 So a small watch still sends more in the first minute: it has to try other members before it can know that the cause is not one of them.
 

@@ -20,3 +20,5 @@ message with it every minute. We chose that bound over constant traffic. `TestId
 | cc8ce10 | 10.2 | 2.9 | 780 |
 
 With 256 peers at ea47abd there were 19,000 such events, and the p99 of lookups was 2.3 s, falling to 0.5 s four minutes after the watches had started.
+
+With shared rounds `roster.toml` passes, and [batched checks](watch-checks.md) lower its traffic by a quarter.
