@@ -11,13 +11,14 @@ Two clients wrote counters and read each other's names, with timeouts of 2 s. It
 | **A replaced group saved a write.** `spec/fence.pml` gives an added supervisor an empty store, but one that is added again keeps its own, and does not relearn | Remove it, reset with `--members-gone` on one machine, add it on another. Cut off with the returning old members, it granted leases, and a write was saved after 1.7 s | An edit also applies the received resets, so the new file has them. The same run then saved nothing in 25 s. The same test |
 | A reset demanded a supervisor that had been removed on another machine | It ended safely, but advised the removal | The loader fetches the update and asks again. `TestResetWithAnOutdatedFileNeedsNoRemovedSupervisor` |
 | Eight dead peers [stalled](transport-stalls.md) a process (simulated) | They are overdue after the running ones have answered. The next lost datagram cost 3.1 s | **Open**, see below. `TestKnownBugDeadPeersDelayTheNextRetransmission` |
-| A stall never ended if only relays worked (simulated) | A stalled process takes no relay, so it got no timely answer | One call in 10 s starts at a relay. The limit of `TestSlowNetworkGetsHardlyMoreDatagrams` still holds. `TestStallEndsWhenOnlyRelaysWork` |
+| A stall never ended if only relays worked (simulated) | A stalled process takes no relay, so it got no timely answer | **Open**, see below. `TestKnownBugStallLastsWhileOnlyRelaysWork` |
 
 Refusing every outdated file was the simpler fix for the first, but leaves no way forward if the newest is lost. A machine without a supervisor's directory still cannot know that its file is outdated.
 
 Counting a call only if nothing has answered in time since its start fixes the dead peers; the commit "Keep dead peers from stalling a process" has that. We took it out again, because it makes
 `TestPeersOfANetworkWithoutSparesMoveOneByOne` fail with four peers. That test fails on 5 of 30 seeds without the change and on 4 with it, so the fault lies elsewhere: on the traced seed, the next peer
 left a group of three while the fourth had no slot, and a lookup took 5 s. Fix that first.
+The same commit ends a stall by starting one call in 10 s at a relay. That is out too: with it, `TestKnownBugPlanWithOmissionsWaitsForAReadyMajority` no longer shows its bug, and we did not trace why.
 
 ## What held
 

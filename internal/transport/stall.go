@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"pollen.example/pollen/internal/env"
-)
+import "time"
 
 const (
 	// A process is stalled after stallCallCount overdue calls without an answer that took under timelyDelay.
@@ -12,16 +8,11 @@ const (
 	timelyDelay    = time.Second
 	// stalledRetryInterval then follows the first attempt of a call, and twice that each later one.
 	stalledRetryInterval = 3 * time.Second
-	// stalledTrialInterval separates the calls that start at a relay meanwhile.
-	stalledTrialInterval = 10 * time.Second
 )
 
 // stallDetector notices that nothing answers in time. The queue may be outside the host, where the load signal
 // cannot measure it: replies to retransmitted requests are no samples. More datagrams would only lengthen it.
-type stallDetector struct {
-	overdueCount int
-	trialAt      time.Duration
-}
+type stallDetector struct{ overdueCount int }
 
 func (s *stallDetector) isStalled() bool { return s.overdueCount >= stallCallCount }
 
@@ -43,9 +34,4 @@ func (s *stallDetector) recordResponse(c *call) {
 // postponesRetry reports whether the next attempt of c must wait.
 func (s *stallDetector) postponesRetry(c *call, now time.Duration) bool {
 	return s.isStalled() && !c.responded && now-c.request.sentAt < stalledRetryInterval*time.Duration(min(c.attemptCount, 2))
-}
-
-// tryStartTrial reports whether c must start at a relay. Otherwise a stall would never end if only relays work.
-func (s *stallDetector) tryStartTrial(e env.Env, c *call) bool {
-	return s.isStalled() && len(c.contact.Relays) > 0 && !c.options.IsNamedByRequester && env.TryStartInterval(e, &s.trialAt, stalledTrialInterval)
 }

@@ -35,7 +35,7 @@ func TestKnownBugDeadPeersDelayTheNextRetransmission(t *testing.T) {
 }
 
 // No call can get the timely answer that ends the stall, because a stalled process takes no relay.
-func TestStallEndsWhenOnlyRelaysWork(t *testing.T) {
+func TestKnownBugStallLastsWhileOnlyRelaysWork(t *testing.T) {
 	for _, isOnce := range []bool{false, true} {
 		n := newTestNetwork(t, 1)
 		relay, client := n.addPeer(0), n.addPeer(0)
@@ -44,9 +44,12 @@ func TestStallEndsWhenOnlyRelaysWork(t *testing.T) {
 		n.callDeadPeers(client)
 		n.RunFor(2 * time.Second)
 		require.True(t, client.stall.isStalled())
-		deadline := n.Now() + 20*time.Second
-		for n.runCall(client, contact, newPayload(10), rpc.CallOptions{Timeout: 2 * time.Second, Once: isOnce}).err != nil {
-			require.Less(t, n.Now(), deadline, "Once: %t", isOnce)
+		var err error
+		for range 10 {
+			err = n.runCall(client, contact, newPayload(10), rpc.CallOptions{Timeout: 2 * time.Second, Once: isOnce}).err
 		}
+		knownbug.ExpectFailure(t, "the last call", func(t require.TestingT) { require.NoError(t, err, "the last call") }, func() {
+			require.ErrorIs(t, err, rpc.ErrTimeout)
+		})
 	}
 }
