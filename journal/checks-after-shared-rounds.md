@@ -24,7 +24,7 @@ Each was changed by the author of the change that broke it.
 
 | Test | Change | Review by a model |
 |---|---|---|
-| The tactic `partial_writes` | It pays the [write debt](write-debt.md) within its former upload, so it injects 2.5 times fewer records | Weaker: a real attacker has no such cap. The runs with 2,000 and 25,000 peers on the new code may be flattered by it |
+| The tactic `partial_writes` | It pays the [write debt](write-debt.md) within its former upload, so it injects 2.5 times fewer records | Weaker: a real attacker has no such cap. The second run with 25,000 peers may be flattered by it |
 | `TestKnownBugStormMoreThanDoublesTheUpload` | The mean of three seeds, after seed 1 had exceeded the unchanged bound of 3.5 | Accepted. The mean is 3.3, and was 3.1 |
 | The datagrams of a lookup in an idle group | The bound of the expected failure rose from 115 to 230 | It records a regression: 207 beside colluders |
 | `TestLeasesAndRegistrationsBackOffOnSlowOrSilentLinks` | One bound of 0.4 requests a second, instead of 0.25 when calm and 1.5 times the calm rate otherwise | Looser. The test is as new as its mechanism |

@@ -65,7 +65,7 @@ The overload policy measures how long a datagram waits in its process's socket. 
 
 The question for the second run: do shared rounds, the directory and the new limits on retries prevent that collapse at the same size? Rings of 2,000 peers cannot say, because they keep every route and load no bootstrap peer.
 
-The product is that of bf13c51d, with [256 groups](slots-per-peer.md). The machines were another draw, and check a signature in 67 µs instead of 81, so part of the gain is theirs.
+The product is that of bf13c51d, with [256 groups](slots-per-peer.md). The machines were another draw, and check a signature in 67 µs instead of 81, so part of the gain is theirs. The colluders also [injected fewer records](checks-after-shared-rounds.md#tests-that-became-weaker).
 **The collapse is gone, but the storm misses the 2 s promise** ([report](../reports/full-size/25000-after.json)). 99.973% of the lookups were answered and 99.95% of the writes saved, with no wrong answer, lost write or crash.
 p99 was 1,450 ms when calm and 2,610 ms from the supervisor's outage on. It was still rising when the run ended, less than halfway through the storm.
 
