@@ -18,6 +18,16 @@ One run with groups of 64 shared a saturated 32-core machine with other tests. R
 We suspect the copies that now yield to a busy processor, but have not repeated the run on an idle machine. We stopped it during the restore of the whole network, so its history was not checked,
 and the fix for the fault after that restore has only its simulated test.
 
+## Failures of CI
+
+Three tests failed at 7711d5c5. No cause is fixed.
+
+| Test | What we know |
+|---|---|
+| `TestFullSizeRingWithTheProductSupervisorBreaksNoInvariant/60` | Four peers lose their disks, and the decided successor has no majority. The reset then refuses 20 times, because two members answer its probes and supply no records. The group has two colluders. That refusal is the rule of `checkProbe`, which prefers an outage to a loss. The seed is now an expected failure, and no other model has reviewed that. The campaign's seeds that do not converge may have the same cause |
+| `scripts/check-nat` | The peer behind symmetric NAT got no answer from the supervisor for 78 s, so the group had 7 members at the deadline. The script had passed shortly before. Suspects are the rotation of DNS answers, since the supervisor's name has both families, and the brake on retransmissions |
+| `TestPeerAPI/watch`, with the race detector | A request beyond the quota got EOF instead of 429. Four further runs passed. `acquireSlots` gives the request's own connection a deadline of 2 s, and then waits 3 s; that is a guess |
+
 ## Tests that became weaker
 
 Each was changed by the author of the change that broke it.
