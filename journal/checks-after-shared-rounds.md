@@ -20,7 +20,7 @@ and the fix for the fault after that restore has only its simulated test.
 
 ## Failures of CI
 
-Three tests failed at 7711d5c5. No cause is fixed.
+Three tests failed at 7711d5c5, and the last two again at adbf33ae. No cause is fixed. `check-nat` had passed at 6683a2ac, and the race tests at bf13c51d, so bisect from there.
 
 | Test | What we know |
 |---|---|
