@@ -45,12 +45,12 @@ linters:
               desc: the product contains no attacker or emulation code
         http-api-uses-the-public-api:
           files:
-            - "**/internal/httpapi/**"
+            - "**/internal/host/httpapi/**"
             - "!$test"
           list-mode: lax
           allow:
-            - pollen.example/pollen/internal/fileio
-            - pollen.example/pollen/internal/savedport
+            - pollen.example/pollen/internal/base/fileio
+            - pollen.example/pollen/internal/base/savedport
           deny:
             - pkg: pollen.example/pollen/internal
               desc: whatever the HTTP API can do, a Go program can do too

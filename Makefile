@@ -12,7 +12,7 @@ MODULES := $(patsubst %/go.mod,%,$(wildcard ./go.mod */go.mod))
 
 # Write pollen and pollen-testnet to bin/.
 build:
-	$(BUILD) -ldflags "-X pollen.example/pollen/internal/capabilities.version=$(VERSION)" -o bin/ ./cmd/...
+	$(BUILD) -ldflags "-X pollen.example/pollen/internal/format/capabilities.version=$(VERSION)" -o bin/ ./cmd/...
 
 # Start a local network, save and read records under faults, and stop it.
 run: build
@@ -30,7 +30,7 @@ test-short:
 # Needs a C compiler. Protocol code is single-threaded, so this covers the packages with goroutines.
 test-race:
 	$(GO) test -race -count=1 -p $(TEST_JOBS) . ./peer ./pollentest ./supervisor \
-		$(addprefix ./internal/,daemon eventloop httpapi identity netfile portmap store)
+		$(addprefix ./internal/,format/identity format/netfile host/daemon host/eventloop host/httpapi network/portmap storage/store)
 
 # Needs Node.js 20 or later.
 test-js: build

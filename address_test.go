@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/format/keyspace"
 )
 
 func requireStableText[T fmt.Stringer](t *testing.T, parse func(string) (T, error), text string) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/format/keyspace"
 )
 
 // batchModel runs a batch on virtual time. An available key takes latency, and the others never end.

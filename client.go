@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"time"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 // The errors of a Client. Test for them with [errors.Is].

@@ -1,9 +1,9 @@
 package pollen
 
 import (
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // Owner is the Ed25519 public key that owns a record. Its text form is 52 base32 characters, in

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 const outcomeCancelled = "cancelled"

@@ -3,7 +3,7 @@ package pollen
 import (
 	"encoding/hex"
 
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/format/netfile"
 )
 
 // Network identifies a network and the hosts through which a client enters it. It is opaque and

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // WriteOption sets an expiry or a precondition of a write. The last expiry applies, and all preconditions do.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
 )
 
 // PendingWrite is a write in progress. It is saved once a quorum has it on disk: every read then finds it.

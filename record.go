@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // Limits of a record, in bytes.

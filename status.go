@@ -6,11 +6,11 @@ import (
 	"encoding/hex"
 	"net/netip"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/transport"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/network/transport"
 )
 
 // Status is a snapshot of a client or peer.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/tracing"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/network/tracing"
 )
 
 // TraceEvent is one step of a lookup.

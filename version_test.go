@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"time"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
 )
 
 // Put saves value under name and returns the signed record. It takes effect at most once, and outranks every

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"

@@ -12,11 +12,11 @@ import (
 	"path/filepath"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/httpapi"
 )
 
 // ownerKeyFileName is the default key of the HTTP API, in the data directory.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/membership/group"
 )
 
 // CheckReady returns nil once the peer is registered, votes in all its slots and reaches a quorum. In a rolling

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/membership/group"
 )
 
 func TestPeerIsNotReadyUntilItVotesInEverySlot(t *testing.T) {

@@ -19,11 +19,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/httpapi"
 	"pollen.example/pollen/peer"
 )
 

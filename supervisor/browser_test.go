@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/capabilities"
+	"pollen.example/pollen/internal/format/capabilities"
 	"pollen.example/pollen/supervisor"
 )
 

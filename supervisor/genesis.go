@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 // The defaults of Genesis.

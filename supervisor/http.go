@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"strconv"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/host/httpapi"
 )
 
 //go:embed page/index.html page/status.js page/status.css

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
 	"pollen.example/pollen/supervisor"
 )
 

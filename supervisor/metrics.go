@@ -3,8 +3,8 @@ package supervisor
 import (
 	"strings"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/host/httpapi"
 )
 
 // collectMetrics omits the values that are unknown.

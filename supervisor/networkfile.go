@@ -3,7 +3,7 @@ package supervisor
 import (
 	"os"
 
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/format/netfile"
 )
 
 // listNetworkFileWarnings checks the supervisor's file against newestRevision, and the location of the root key.

@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/loader"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/supervisor"
 )
 

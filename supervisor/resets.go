@@ -3,10 +3,10 @@ package supervisor
 import (
 	"fmt"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/wire"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/wire"
 )
 
 // listResetWarnings reports an unfinished reset, a conflict of two lists, and a list that nears its limit.

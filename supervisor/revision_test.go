@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/wire"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/supervisor"
 )
 

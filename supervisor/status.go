@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 // Status is the supervisor's view of the network.

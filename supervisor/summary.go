@@ -6,7 +6,7 @@ import (
 	"math"
 	"strings"
 
-	"pollen.example/pollen/internal/coordinator"
+	"pollen.example/pollen/internal/control/coordinator"
 )
 
 // maxClockOffsetSeconds is also the threshold of the alert in deploy/alerts.yml.

@@ -11,14 +11,14 @@ import (
 	"path/filepath"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/httpapi"
 )
 
 // The errors of this package. Test for them with [errors.Is].

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/format/netfile"
 	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/peer"

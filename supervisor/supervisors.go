@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 // ErrUnknownSupervisor means that the network file lists no supervisor with the given address or key.

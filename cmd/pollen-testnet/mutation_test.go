@@ -34,7 +34,7 @@ func loadReport(t *testing.T, directory string) (decoded report.Report) {
 
 func TestMutationThatExpiresEveryRecordFailsARun(t *testing.T) {
 	t.Parallel()
-	mutant := buildMutant(t, "internal/lookup/outcome.go", "r.Expired || r.Record.Pruned", "r.Record != nil")
+	mutant := buildMutant(t, "internal/client/lookup/outcome.go", "r.Expired || r.Record.Pruned", "r.Record != nil")
 	r := simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml")
 	assert.Positive(t, r.Check.FalseNotFound)
 	assert.Zero(t, r.Lookups.SuccessShare)
@@ -43,13 +43,13 @@ func TestMutationThatExpiresEveryRecordFailsARun(t *testing.T) {
 func TestMutationThatLosesUpdatesFailsARun(t *testing.T) {
 	t.Parallel()
 	simulateAndExpect(t, 0, testnetPath, "testdata/two_devices.toml")
-	mutant := buildMutant(t, "internal/lookup/keywrite.go", "w.queue.key, w.highestSequence, ", "w.queue.key, 0, ")
+	mutant := buildMutant(t, "internal/client/lookup/keywrite.go", "w.queue.key, w.highestSequence, ", "w.queue.key, 0, ")
 	assert.Positive(t, simulateAndExpect(t, exitFailure, mutant, "testdata/two_devices.toml").Check.LostWrites)
 }
 
 func TestMutationThatIgnoresTheLoadSignalCollapses(t *testing.T) {
 	t.Parallel()
-	checkOverload(t, buildMutant(t, "internal/overload/timeout.go", "signal.GetLoadDelay()", "time.Duration(0)"))
+	checkOverload(t, buildMutant(t, "internal/network/overload/timeout.go", "signal.GetLoadDelay()", "time.Duration(0)"))
 }
 
 // checkOverload expects the product to pass an overload under which mutant collapses. Rounds get cheaper as a core

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/fileio"
 	"pollen.example/pollen/internal/testnet/placement"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/placement"
 )
 

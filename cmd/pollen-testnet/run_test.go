@@ -60,7 +60,7 @@ func TestCheckerFlagsABuildWithTooSmallAQuorum(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	historyPath := filepath.Join(directory, "history.jsonl")
-	mutant := buildMutant(t, "internal/ring/config.go", "2*c.Size()/3 + 1", "1")
+	mutant := buildMutant(t, "internal/format/ring/config.go", "2*c.Size()/3 + 1", "1")
 	runAndExpect(t, exitFailure, mutant, "run", colluderScenario, "--dir", directory)
 	runAndExpect(t, exitFailure, testnetPath, "check", historyPath)
 	result, err := check.File(historyPath)

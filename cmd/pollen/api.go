@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/host/httpapi"
 )
 
 // findEndpoint returns the API of the daemon of role. It reads the network file only to locate

@@ -9,8 +9,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // recordName and recordAddress keep an argument byte for byte. kong's own decoders would replace

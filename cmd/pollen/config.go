@@ -13,7 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/fileio"
 )
 
 // configFile supplies the flags that neither the command line nor the environment sets. A

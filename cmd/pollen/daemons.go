@@ -9,8 +9,8 @@ import (
 	"os"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/capabilities"
-	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/format/capabilities"
+	"pollen.example/pollen/internal/host/daemon"
 	"pollen.example/pollen/peer"
 	"pollen.example/pollen/supervisor"
 )

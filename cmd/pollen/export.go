@@ -11,17 +11,17 @@ import (
 	"time"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/archive"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/export"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/archive"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/operator/export"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 // operatorUploadLimit is 1 Gbit/s, in bytes per second. Congestion control keeps a slower link from overflowing.

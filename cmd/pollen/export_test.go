@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/archive"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/archive"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )

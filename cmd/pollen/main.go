@@ -12,8 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"pollen.example/pollen/internal/capabilities"
-	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/format/capabilities"
+	"pollen.example/pollen/internal/host/httpapi"
 	"pollen.example/pollen/supervisor"
 )
 

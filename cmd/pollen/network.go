@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"pollen.example/pollen/internal/daemon"
+	"pollen.example/pollen/internal/host/daemon"
 	"pollen.example/pollen/supervisor"
 )
 

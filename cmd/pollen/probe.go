@@ -11,16 +11,16 @@ import (
 	"time"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/export"
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/probe"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/httpapi"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/operator/export"
+	"pollen.example/pollen/internal/operator/probe"
 )
 
 const (

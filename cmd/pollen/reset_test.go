@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/loader"
+	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )

@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"time"
 
-	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/host/httpapi"
 	"pollen.example/pollen/supervisor"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/host/httpapi"
 	"pollen.example/pollen/supervisor"
 )
 

@@ -91,9 +91,9 @@ func (r *upgradeRun) rollPeers(peers []*process, path string) {
 
 // buildNextRelease returns a program that advertises a further capability.
 func buildNextRelease(t *testing.T) string {
-	changes := overlay.Write(t, "../../internal/capabilities/capabilities.go", "Supported Set = 0", "Supported Set = 1 << 63")
+	changes := overlay.Write(t, "../../internal/format/capabilities/capabilities.go", "Supported Set = 0", "Supported Set = 1 << 63")
 	path := filepath.Join(t.TempDir(), "pollen")
-	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/capabilities.version=next", "-o", path, "../../cmd/pollen")
+	runProgram(t, "go", "build", "-overlay", changes, "-ldflags", "-s -X pollen.example/pollen/internal/format/capabilities.version=next", "-o", path, "../../cmd/pollen")
 	return path
 }
 

@@ -9,14 +9,14 @@ import (
 
 	"pollen.example/pollen/bench/internal/memnet"
 	"pollen.example/pollen/bench/internal/workload"
-	"pollen.example/pollen/internal/eventloop"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/eventloop"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/adversary"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"pollen.example/pollen/bench/internal/memnet"
 	"pollen.example/pollen/bench/internal/workload"
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/eventloop"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/eventloop"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 const (

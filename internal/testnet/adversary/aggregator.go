@@ -3,8 +3,8 @@ package adversary
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // The hooks in this file act only while a key is hot, so each shares a tactic with its

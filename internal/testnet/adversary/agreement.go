@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 func init() {

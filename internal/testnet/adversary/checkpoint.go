@@ -1,14 +1,14 @@
 package adversary
 
 import (
-	"pollen.example/pollen/internal/checkpoint"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/statesync"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/checkpoint"
+	"pollen.example/pollen/internal/storage/statesync"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 // The tactics in this file abuse the roles of a handoff: signer, collector and proposer.

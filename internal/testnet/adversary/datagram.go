@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lru"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/packet"
+	"pollen.example/pollen/internal/base/lru"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/packet"
 )
 
 // The transport answers pings and relays datagrams by itself, so the tactics in this file act

@@ -5,13 +5,13 @@ import (
 	"net/netip"
 	"slices"
 
-	"pollen.example/pollen/internal/directory"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/wire"
+	"pollen.example/pollen/internal/format/directory"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/wire"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 func init() {

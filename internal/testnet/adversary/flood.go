@@ -4,13 +4,13 @@ import (
 	"strconv"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/voteauth"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/voteauth"
 )
 
 // The tactics in this file need no slot. They make the monitors of the target group multiply their queries.

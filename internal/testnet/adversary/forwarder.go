@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/voteauth"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/roundsplit"
-	"pollen.example/pollen/internal/voteauth"
 )
 
 // The tactics in this file attack shared rounds, as an entry, a leader or a member. See package rounds.

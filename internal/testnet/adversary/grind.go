@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"strconv"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 func init() {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // membership is a slot that the colluder holds or held.

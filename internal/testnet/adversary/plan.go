@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // Plan is the state that all colluders of a run share. The zero Plan means honest behaviour.

@@ -3,9 +3,9 @@ package adversary
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/group"
 )
 
 func init() {

@@ -4,11 +4,11 @@ import (
 	"math"
 	"slices"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 func init() {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // The tactics in this file attack resets. Those of state transfer apply to the loader's export too.

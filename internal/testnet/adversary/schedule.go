@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"pollen.example/pollen/internal/message"
+	"pollen.example/pollen/internal/format/message"
 )
 
 // periodsPerHeartbeat makes a period longer than most lookups, so that a reader hears one lie from

@@ -3,8 +3,8 @@ package adversary
 import (
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 func init() {

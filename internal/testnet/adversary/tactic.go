@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // tactic is one faulty behaviour. Each hook may be nil, and reports whether it acted. A hook that

@@ -3,10 +3,10 @@ package adversary
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/statesync"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/statesync"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 func init() {

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 func init() {

@@ -5,14 +5,14 @@ package agent
 import (
 	"crypto/sha256"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/wire"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/testnet/driver"
-	"pollen.example/pollen/internal/wire"
 )
 
 // maxRoutes limits a route snapshot.

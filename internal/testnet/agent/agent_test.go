@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/driver"
 )
 

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // registerAgain solves a puzzle and registers at once, whatever is left of the node's lease.

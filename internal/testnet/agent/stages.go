@@ -3,10 +3,10 @@ package agent
 import (
 	"time"
 
-	"pollen.example/pollen/internal/lookup"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/network/tracing"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/report"
-	"pollen.example/pollen/internal/tracing"
 )
 
 // LookupRecorder builds the options and the reply of one lookup, with its stages if it is traced.

@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/group"
 )
 
 // ListMembers returns the members of config that are not in any of the other groups first.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 

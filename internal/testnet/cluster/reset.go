@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/reset"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/control/reset"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 

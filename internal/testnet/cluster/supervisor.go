@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 

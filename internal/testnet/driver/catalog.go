@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
 )
 
 // popularRankCount is the number of keys of each kind that reports call popular.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/scenario"
 )

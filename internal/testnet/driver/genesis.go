@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"
 )

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/report"
 )

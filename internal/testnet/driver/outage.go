@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/fileio"
 	"pollen.example/pollen/internal/testnet/report"
 )
 

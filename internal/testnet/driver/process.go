@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/link"
 )

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 )

@@ -3,11 +3,11 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // The checks of this file find a broken rule at one member. A lost write would need it at several at once.

@@ -3,8 +3,8 @@ package faultinjection
 import (
 	"time"
 
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // startBlobOperation saves a blob with a short lifetime, or reads an earlier one. Members forget such blobs during handoffs.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 

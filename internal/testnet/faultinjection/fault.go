@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 

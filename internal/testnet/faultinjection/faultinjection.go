@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/report"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/adversary"
 	"pollen.example/pollen/internal/testnet/faultinjection"
 	"pollen.example/pollen/internal/testnet/slowtest"

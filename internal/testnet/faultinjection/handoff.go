@@ -1,6 +1,6 @@
 package faultinjection
 
-import "pollen.example/pollen/internal/message"
+import "pollen.example/pollen/internal/format/message"
 
 // holdHandoff has a member resign without learning of its replacement, and delays the end of each handoff.
 // Writes then get ordinary and joint acknowledgements at once, after the checkpoint.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/inbox"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/client/inbox"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 )
 
 const (

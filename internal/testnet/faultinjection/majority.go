@@ -3,9 +3,9 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // listNeededConfigs returns the configurations whose majority a range needs to serve again.

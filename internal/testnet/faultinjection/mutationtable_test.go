@@ -9,9 +9,9 @@ import (
 
 const (
 	moduleRoot     = "../../.."
-	agreementPath  = "internal/agreement/agreement.go"
-	permissionPath = "internal/group/lifecycle/permission.go"
-	registersPath  = "internal/replica/registers.go"
+	agreementPath  = "internal/membership/agreement/agreement.go"
+	permissionPath = "internal/membership/lifecycle/permission.go"
+	registersPath  = "internal/serving/replica/registers.go"
 	lostWrite      = "saved write lost|promise lost|fence lost|stale read|incomplete takeover"
 	// These match a scripted test of agreement that expected no vote.
 	unexpectedPrevote   = `Claim\(nil\)\s+actual +: \S+Kind:0x2,`
@@ -29,21 +29,21 @@ type mutation struct {
 
 func buildVoteSumMutation(expectedFailure string) mutation {
 	return mutation{
-		"joint_and_ordinary_votes_add_up", "internal/quorum/write.go",
+		"joint_and_ordinary_votes_add_up", "internal/format/quorum/write.go",
 		[]string{"	return ordinary\n", "	return ordinary | largest\n", "		return largest\n", "		return ordinary | largest\n"}, expectedFailure,
 	}
 }
 
 // campaignMutations are found by random faults.
 var campaignMutations = []mutation{
-	{"reader_ignores_revocations", "internal/lookup/account.go", []string{"found.Record.IsRevokedBy(control.Record)", "false"}, "revoked device"},
+	{"reader_ignores_revocations", "internal/client/lookup/account.go", []string{"found.Record.IsRevokedBy(control.Record)", "false"}, "revoked device"},
 	{
-		"member_ignores_revocations", "internal/replica/account.go",
+		"member_ignores_revocations", "internal/serving/replica/account.go",
 		[]string{"r.GetGeneration() < control.DecodeAccountControl().MinGeneration", "false"}, "revoked device",
 	},
-	{"rotation_carries_nothing", "internal/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
+	{"rotation_carries_nothing", "internal/client/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
-		"listing_trusts_any_vote", "internal/lookup/listingfetch.go",
+		"listing_trusts_any_vote", "internal/client/lookup/listingfetch.go",
 		[]string{" && (set.isListed || f.covered[set.version]) {", " {"}, "omitted entry|revived entry",
 	},
 	{
@@ -51,12 +51,12 @@ var campaignMutations = []mutation{
 		[]string{"case stage == StageActive ||", "case stage == StageActive || stage == StageFrozen ||"}, lostWrite + "|frozen acknowledgement",
 	},
 	{
-		"acknowledgement_before_fsync", "internal/replica/write.go",
+		"acknowledgement_before_fsync", "internal/serving/replica/write.go",
 		[]string{"v.store.Sync(", "v.store.Sync(func() {}); v.env.After(0, "},
 		lostWrite + "|early acknowledgement",
 	},
 	{
-		"majority_as_quorum", "internal/ring/config.go",
+		"majority_as_quorum", "internal/format/ring/config.go",
 		[]string{"return 2*c.Size()/3 + 1", "return c.Size()/2 + 1"}, lostWrite + "|two successors",
 	},
 	{
@@ -64,7 +64,7 @@ var campaignMutations = []mutation{
 		[]string{"case lock != nil:", "case false:", "if m.state.Lock != nil {", "if false {"}, "two successors",
 	},
 	{
-		"no_catch_up_after_restart", "internal/group/state.go",
+		"no_catch_up_after_restart", "internal/membership/group/state.go",
 		[]string{"m.state.Add(lifecycle.TookOver)", "m.state.Add(lifecycle.TookOver | lifecycle.CaughtUp)"}, lostWrite + "|early vote",
 	},
 	{
@@ -73,15 +73,15 @@ var campaignMutations = []mutation{
 	},
 	buildVoteSumMutation(lostWrite),
 	{
-		"partial_votes_count_as_complete", "internal/group/vote.go",
+		"partial_votes_count_as_complete", "internal/membership/group/vote.go",
 		[]string{"IsPartial: permission.Read == lifecycle.ReadPartial", "IsPartial: false"}, lostWrite,
 	},
 	{
-		"late_takeover_from_f_sources", "internal/group/takeover.go",
+		"late_takeover_from_f_sources", "internal/membership/group/takeover.go",
 		[]string{"Threshold: m.config.FaultLimit() + 1, Grace", "Threshold: m.config.FaultLimit(), Grace"}, lostWrite,
 	},
 	{
-		"put_without_a_promise", "internal/lookup/keywrite.go",
+		"put_without_a_promise", "internal/client/lookup/keywrite.go",
 		[]string{"default:\n\t\t\tw.prepare()", "case w.sign(0):\n\t\t\tw.send()"}, "promise lost|misordered write",
 	},
 	{
@@ -89,7 +89,7 @@ var campaignMutations = []mutation{
 		[]string{"case highest.Version != version:", "case false:"}, "misordered write",
 	},
 	{
-		"next_sequence_ignores_promises", "internal/lookup/sequence.go",
+		"next_sequence_ignores_promises", "internal/client/lookup/sequence.go",
 		[]string{"IncludesPromises: true", "IncludesPromises: false"}, "misordered write",
 	},
 	{
@@ -97,7 +97,7 @@ var campaignMutations = []mutation{
 		[]string{"case terms.AllowsNewer && fence.Version.Compare(version) > 0:", "case false:"}, "skipped write",
 	},
 	{
-		"newer_base_not_tested", "internal/lookup/conditional.go",
+		"newer_base_not_tested", "internal/client/lookup/conditional.go",
 		[]string{"case newer == nil:", "case true:"}, "skipped write",
 	},
 	{
@@ -105,20 +105,20 @@ var campaignMutations = []mutation{
 		[]string{"stored != nil && stored.Signature == proof", "stored != nil"}, "skipped write: two conditional writes",
 	},
 	{
-		"contested_put_signs_again", "internal/lookup/keywrite.go",
+		"contested_put_signs_again", "internal/client/lookup/keywrite.go",
 		[]string{"r.onDone = func(result roundResult) {", "r.onDone = func(result roundResult) { if errors.Is(result.err, errContested) { w.isSent = false; w.prepare(); return }"},
 		"second effect",
 	},
 	{
-		"sent_write_reports_no_effect", "internal/lookup/write.go",
+		"sent_write_reports_no_effect", "internal/client/lookup/write.go",
 		[]string{"if err == nil || !isSent {", "if true {"}, "denied effect",
 	},
 	{
-		"reset_drops_promises", "internal/loader/upload.go",
+		"reset_drops_promises", "internal/operator/loader/upload.go",
 		[]string{"return !r.IsValidInEra(u.era)", "return r.Role != record.RoleRecord"}, "a promise from before|a fence from before|promise lost|fence lost",
 	},
 	{
-		"sealed_member_keeps_voting", "internal/group/seal.go",
+		"sealed_member_keeps_voting", "internal/membership/group/seal.go",
 		[]string{"if g.network.Resets.IsReplaced(m.config.Ref) {", "if false {"}, lostWrite + "|reset unfinished",
 	},
 	{
@@ -126,13 +126,13 @@ var campaignMutations = []mutation{
 		[]string{"Permission{Write: WriteLoad}", "Permission{read, WriteLoad}"}, lostWrite,
 	},
 	{
-		"anyone_opens_a_group", "internal/group/loading.go",
+		"anyone_opens_a_group", "internal/membership/group/loading.go",
 		[]string{"g.network.Resets.IsLoader(request.From, m.config.Prefix) && ", "", " && m.network.Resets.VerifyOpen(m.config, *signature)", ""},
 		lostWrite + "|the state of the reset is intact",
 	},
 	{"no_write_fence", permissionPath, []string{"case c.IsFenced || ", "case "}, lostWrite},
 	{
-		"write_lease_from_f_members", "internal/group/leaseround.go",
+		"write_lease_from_f_members", "internal/membership/group/leaseround.go",
 		[]string{"requiredCount := r.config.FaultLimit() + 1", "requiredCount := r.config.FaultLimit()"}, lostWrite,
 	},
 }
@@ -163,26 +163,26 @@ var scriptedMutations = []struct {
 		[]string{"; m.state.GetLockRound() == round", "; m.state.Lock != nil"}, `actual +: [^\n]+Kind:0x3, Round:0x1,`,
 	}, "TestLockFromAnEarlierRoundGetsNoPrecommit"},
 	{mutation{
-		"state_forgotten_on_restart", "internal/group/state.go",
+		"state_forgotten_on_restart", "internal/membership/group/state.go",
 		[]string{"m.slot, saved.agreement)", "m.slot, agreement.State{})"}, "the restart forgot the round",
 	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
 	{mutation{
-		"vote_before_fsync", "internal/group/gossip.go",
+		"vote_before_fsync", "internal/membership/group/gossip.go",
 		[]string{"m.store.Sync(func() {", "m.store.Sync(func() {}); m.env.After(0, func() {"}, "the precommit left before it was durable",
 	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
 	{buildVoteSumMutation("joint_and_ordinary_ones_do_not_add_up"), "TestWriteRule"},
 	{mutation{
-		"joint_vote_of_a_departing_member", "internal/quorum/write.go",
+		"joint_vote_of_a_departing_member", "internal/format/quorum/write.go",
 		[]string{"largest = equal & continuing", "largest = equal"}, "joint_ones_of_departing_members_do_not_count",
 	}, "TestWriteRule"},
 	{mutation{
-		"joint_key_discarded", "internal/group/handoff.go", []string{" && !m.joint.Keys[key]", ""}, "Should be false",
+		"joint_key_discarded", "internal/membership/group/handoff.go", []string{" && !m.joint.Keys[key]", ""}, "Should be false",
 	}, "TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore"},
 	{mutation{
-		"joint_vote_after_the_next_freeze", "internal/group/joint.go", []string{" || v.member.state.GetStage() >= lifecycle.StageFrozen", " || v.member.state.GetStage() > lifecycle.StageRetired"}, "in the successor",
+		"joint_vote_after_the_next_freeze", "internal/membership/group/joint.go", []string{" || v.member.state.GetStage() >= lifecycle.StageFrozen", " || v.member.state.GetStage() > lifecycle.StageRetired"}, "in the successor",
 	}, "TestJointAcknowledgementsEndWhenEitherMembershipMovesOn"},
 	{mutation{
-		"successors_of_sealed_members_ignored", "internal/reset/seal.go", []string{"reply.Successors,", "nil,"}, "elements differ",
+		"successors_of_sealed_members_ignored", "internal/control/reset/seal.go", []string{"reply.Successors,", "nil,"}, "elements differ",
 	}, "TestResetSealsARecoveryThatOnlyOneMemberHasPromised"},
 }
 

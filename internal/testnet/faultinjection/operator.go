@@ -3,9 +3,9 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // operator orders the recoveries of the last range. In odd seeds it also permits any other requested recovery, as a real

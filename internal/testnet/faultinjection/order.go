@@ -3,8 +3,8 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // recordOrders notes the recovery successors that m shows to be ordered. The monitor sees only proven ones.

@@ -3,7 +3,7 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // shrinkDelay is the longest time from the failed invitations of a group to its smaller configuration.

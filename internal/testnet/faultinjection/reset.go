@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/loader"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/testnet/simulate"
 )
 

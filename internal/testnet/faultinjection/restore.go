@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"slices"
 
-	"pollen.example/pollen/internal/archive"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/export"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/loader"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/archive"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/operator/export"
+	"pollen.example/pollen/internal/operator/loader"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 // isolatedWriteDuration is the time for which the replaced groups get writes.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/invariant"
 	"pollen.example/pollen/internal/testnet/virtual"
 )

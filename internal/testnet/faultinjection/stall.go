@@ -3,8 +3,8 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/invariant"
 )
 

@@ -1,8 +1,8 @@
 package faultinjection
 
 import (
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // step is a set of protocol steps. The lowest bits stand for the kinds of ring.Claim.

@@ -4,17 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/admission"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/nat"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/routing"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/admission"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/nat"
+	"pollen.example/pollen/internal/network/routing"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/transport"
 )
 
 // supervisor replaces the product's supervisor, whose fair samples would put an uncontrolled

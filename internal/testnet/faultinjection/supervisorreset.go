@@ -3,12 +3,12 @@ package faultinjection
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/netupdate"
-	"pollen.example/pollen/internal/reset"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/control/reset"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/netupdate"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // serveResets takes the supervisor's part in resets.

@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/simulate"
 )
 

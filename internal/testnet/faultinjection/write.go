@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/invariant"
 )
 

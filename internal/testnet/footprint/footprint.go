@@ -7,8 +7,8 @@ import (
 	"strings"
 	"unsafe"
 
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 const (

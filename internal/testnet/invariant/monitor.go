@@ -13,11 +13,11 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/node"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/storage/store"
 )
 
 // keysPerSweep is the number of saved keys that one Sweep checks, in rotation.

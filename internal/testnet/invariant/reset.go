@@ -3,9 +3,9 @@ package invariant
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // checkRivalStart checks that one reset starts only one group for each key. config has not been observed before.

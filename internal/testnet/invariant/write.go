@@ -3,8 +3,8 @@ package invariant
 import (
 	"slices"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // Write follows one call that writes a name, and checks it against the other calls, whatever their outcomes:

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/invariant"
 )
 

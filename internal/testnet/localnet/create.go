@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/httpapi"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/host/httpapi"
 	"pollen.example/pollen/supervisor"
 )
 

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/fileio"
 )
 
 // The files in the directory of a network.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"pollen.example/pollen"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/record"
 )
 
 const (

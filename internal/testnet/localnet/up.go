@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/fileio"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 const (

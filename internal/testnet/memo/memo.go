@@ -5,8 +5,8 @@ package memo
 import (
 	"sync"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/packet"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/packet"
 )
 
 const entryCount = 1 << 18

@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"pollen.example/pollen/internal/admission"
-	membership "pollen.example/pollen/internal/group"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/admission"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	membership "pollen.example/pollen/internal/membership/group"
 )
 
 // A step is one list interval. The day begins at the peak, after a warm-up of one term. The honest

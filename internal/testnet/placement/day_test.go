@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 

@@ -3,7 +3,7 @@ package placement
 import (
 	"math"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // The reference network of ComputeRisk and SimulateDay.

@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen.example/pollen/internal/admission"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/admission"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 const (

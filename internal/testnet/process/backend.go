@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/fileio"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/testnet/adversary"
 )
 

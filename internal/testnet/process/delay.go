@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/host/eventloop"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/fileio"
 	"pollen.example/pollen/internal/testnet/driver"
 )
 

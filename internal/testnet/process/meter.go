@@ -8,7 +8,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
-	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/host/eventloop"
 	"pollen.example/pollen/internal/testnet/driver"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/host/eventloop"
 
 	"pollen.example/pollen/internal/testnet/driver"
 )

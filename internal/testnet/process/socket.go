@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/host/eventloop"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/shard"
 )

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pollen.example/pollen/internal/eventloop"
+	"pollen.example/pollen/internal/host/eventloop"
 	"pollen.example/pollen/internal/testnet/link"
 )
 

@@ -7,16 +7,16 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/admission"
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/packet"
-	"pollen.example/pollen/internal/registration"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/admission"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/packet"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/registration"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/transport"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"pollen.example/pollen/internal/coordinator"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/control/coordinator"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/supervisor"
 )
 

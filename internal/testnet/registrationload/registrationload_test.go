@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/overlay"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -67,7 +67,7 @@ func TestEveryGroupGetsAListAfterTheLossOfOneOfSixSupervisors(t *testing.T) {
 func TestDefaultLinuxReceiveBufferSufficesForTheRatesOf300000Peers(t *testing.T) {
 	slowtest.Skip(t)
 	const maxDropRate = 1000.0
-	overlayPath := overlay.Write(t, "../../daemon/listen.go", "SetReadBuffer(receiveBufferSize)", "SetReadBuffer(212992)")
+	overlayPath := overlay.Write(t, "../../host/daemon/listen.go", "SetReadBuffer(receiveBufferSize)", "SetReadBuffer(212992)")
 	for _, phase := range runLoad(t, 3000, 1, "-overlay", overlayPath).Phases {
 		load := phase.Supervisors[0]
 		t.Logf("%s: %d drops in %.0f s, at up to %.0f datagrams a second", phase.Name, load.DropCount, phase.Seconds, load.PeakDatagramRate)

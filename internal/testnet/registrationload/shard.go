@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/net/ipv4"
 
-	"pollen.example/pollen/internal/ratelimit"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 

@@ -19,12 +19,12 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
-	"pollen.example/pollen/internal/daemon"
-	"pollen.example/pollen/internal/httpapi"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyfile"
-	"pollen.example/pollen/internal/netfile"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/httpapi"
 	"pollen.example/pollen/supervisor"
 )
 

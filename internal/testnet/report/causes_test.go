@@ -42,7 +42,7 @@ func TestCausesFollowTheRegisteredMessageTypes(t *testing.T) {
 	}
 	typeNames := []string{"relay", "tunnel", "validation"}
 	registration := regexp.MustCompile(`register\[\w+\]\(\d+, "(\w+)", (\w+)\)`)
-	paths, err := filepath.Glob("../../message/*.go")
+	paths, err := filepath.Glob("../../format/message/*.go")
 	require.NoError(t, err)
 	for _, path := range paths {
 		source, err := os.ReadFile(path)

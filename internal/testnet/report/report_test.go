@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/check"
 	"pollen.example/pollen/internal/testnet/scenario"
 )

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // Poll is what the online peers of one or more machines reported about their slots.

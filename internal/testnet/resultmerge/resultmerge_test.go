@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/history"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/scenario"

@@ -2,9 +2,9 @@
 package roundsplit
 
 import (
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/rounds"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/serving/rounds"
 )
 
 // Answer passes each key of m to handleRead as a direct read that is never shed. Once all have a vote, it

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 )

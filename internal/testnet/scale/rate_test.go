@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/scenario"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // heartbeatValidity is how long one round of heartbeats keeps the paths of a group open.

@@ -1,10 +1,10 @@
 package scale
 
 import (
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/testnet/link"
-	"pollen.example/pollen/internal/transport"
 )
 
 // supervisorStub is the endpoint at the supervisor's address. It has no registry.

@@ -7,8 +7,8 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/node"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/report"
 	"pollen.example/pollen/internal/testnet/virtual"

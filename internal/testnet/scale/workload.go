@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/routing"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/testnet/link"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/record"
 )
 
 // maxNumber keeps every duration, in seconds, within time.Duration.

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // Limits of a run.

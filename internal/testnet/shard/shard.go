@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"pollen.example/pollen/internal/fileio"
+	"pollen.example/pollen/internal/base/fileio"
 )
 
 const (

@@ -1,7 +1,7 @@
 package simulate
 
 import (
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/virtual"
 )

@@ -1,8 +1,8 @@
 package simulate
 
 import (
-	"pollen.example/pollen/internal/directory"
-	"pollen.example/pollen/internal/ring"
+	"pollen.example/pollen/internal/format/directory"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // seedFingers gives each running peer of a ring with one page the routes that its first searches would find. Peers

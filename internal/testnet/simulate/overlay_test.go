@@ -8,7 +8,7 @@ import (
 )
 
 func TestOverlayWithoutKeyExchangeBuilds(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "go", "build", "-overlay", "internal/testnet/simulate/testdata/overlay.json", "./internal/packet")
+	command := exec.CommandContext(t.Context(), "go", "build", "-overlay", "internal/testnet/simulate/testdata/overlay.json", "./internal/format/packet")
 	command.Dir = "../../.."
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

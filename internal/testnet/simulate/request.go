@@ -1,7 +1,7 @@
 package simulate
 
 import (
-	"pollen.example/pollen/internal/record"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/footprint"
 )

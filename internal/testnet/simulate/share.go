@@ -6,11 +6,11 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 const (

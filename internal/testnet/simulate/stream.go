@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/testnet/link"
 )
 

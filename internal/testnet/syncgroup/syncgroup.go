@@ -10,17 +10,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/statesync"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/transport"
+	"pollen.example/pollen/internal/storage/statesync"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/transport"
 )
 
 // RoundTrip is that between any two peers.

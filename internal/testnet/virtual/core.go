@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/base/env"
 )
 
 const (

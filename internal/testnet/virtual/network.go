@@ -12,7 +12,7 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen.example/pollen/internal/env"
+	"pollen.example/pollen/internal/base/env"
 )
 
 // DefaultDelay is the one-way delay of every datagram until SetLink is called.

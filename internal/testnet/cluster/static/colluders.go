@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/voteauth"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/voteauth"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // Corrupt makes members the fastest peers, and has them answer every query with the result of

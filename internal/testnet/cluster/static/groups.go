@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/env"
-	"pollen.example/pollen/internal/keyspace"
-	"pollen.example/pollen/internal/message"
-	"pollen.example/pollen/internal/record"
-	"pollen.example/pollen/internal/replica"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/rpc"
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/serving/replica"
 )
 
 // Certify returns a countersigned configuration in which nobody has a membership yet.

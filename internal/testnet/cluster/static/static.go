@@ -11,17 +11,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/identity"
-	"pollen.example/pollen/internal/lookup"
-	"pollen.example/pollen/internal/ring"
-	"pollen.example/pollen/internal/routing"
-	"pollen.example/pollen/internal/rpc"
-	"pollen.example/pollen/internal/store"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/routing"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/transport"
+	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/memo"
 	"pollen.example/pollen/internal/testnet/testseed"
 	"pollen.example/pollen/internal/testnet/virtual"
-	"pollen.example/pollen/internal/transport"
 )
 
 // Cluster is a set of real voters on virtual time. The test assigns their memberships.

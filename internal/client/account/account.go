@@ -1,0 +1,231 @@
+// Package account is the root key's side of accounts: it changes their devices, lists their names and deletes them. All
+// functions and callbacks run on the thread of the env.Env, and no callback runs from inside the function that received it.
+package account
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/quorum"
+	"pollen.example/pollen/internal/format/record"
+)
+
+// reservedRevisionCount is the number of the last revisions of a control record, which only revocations may use.
+const reservedRevisionCount = 1024
+
+var (
+	errNoAccount = fmt.Errorf("%w: the root key has not created this account", lookup.ErrNotFound)
+	errConflict  = errors.New("the control record has changed")
+)
+
+// Client runs the operations on accounts.
+type Client struct {
+	Env       env.Env
+	Lookup    *lookup.Client
+	NetworkID [32]byte
+}
+
+// Change describes a new control record.
+type Change struct {
+	Root *identity.Key
+	// MayCreate allows the change of an account that does not exist.
+	MayCreate      bool
+	Added, Revoked []identity.ID
+	Timeout        time.Duration
+	// OnAttempt, if set, receives each control record before it leaves the client.
+	OnAttempt func(*record.Record)
+}
+
+// change is the operation of Apply.
+type change struct {
+	*Client
+	Change
+
+	key        keyspace.Key
+	deadline   time.Duration
+	onDone     func([]identity.ID, error)
+	cancelStep env.Cancel
+	isSent     bool
+}
+
+// Apply saves a control record with options, and passes its devices to onDone. It loses no concurrent change. It writes even
+// if the record that it reads has the change already, because that one may not be saved.
+func (c *Client) Apply(options Change, onDone func(devices []identity.ID, err error)) env.Cancel {
+	o := &change{Client: c, Change: options, key: record.DeriveKey(record.DeriveAccount(options.Root.ID()), ""), onDone: onDone}
+	o.deadline = c.Env.Now() + cmp.Or(options.Timeout, lookup.DefaultTimeout)
+	o.read()
+	return func() { o.cancelStep() }
+}
+
+func (o *change) getRemainingTime() time.Duration {
+	return max(o.deadline-o.Env.Now(), time.Nanosecond)
+}
+
+func (o *change) fail(err error) {
+	if o.isSent && !errors.Is(err, lookup.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w; %w", err, lookup.ErrOutcomeUnknown)
+	}
+	o.onDone(nil, err)
+}
+
+func (o *change) read() {
+	o.cancelStep = o.Lookup.Get(o.key, lookup.GetOptions{Timeout: o.getRemainingTime()}, func(base lookup.GetResult) {
+		// A range that has discarded its records tests no condition.
+		isReopened := errors.Is(base.Err, lookup.ErrReopened) && o.MayCreate
+		err := checkControl(base.Record, base.Err)
+		if err != nil && !isReopened && (!errors.Is(err, errNoAccount) || !o.MayCreate) {
+			o.fail(err)
+			return
+		}
+		o.cancelStep = o.Lookup.GetHighest(o.key, o.getRemainingTime(), func(highest record.Version, era uint16, err error) {
+			if err != nil || highest.IsRevocation() {
+				o.fail(cmp.Or(err, lookup.ErrAccountDeleted))
+			} else {
+				o.write(base.Record, max(highest.Sequence, uint64(era)<<record.EraShift)+1, !isReopened)
+			}
+		})
+	})
+}
+
+func checkControl(control *record.Record, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case control == nil:
+		return errNoAccount
+	case control.Kind == record.KindRevocation:
+		return lookup.ErrAccountDeleted
+	}
+	return nil
+}
+
+// buildValue returns the value of base, which may be nil, with the change.
+func (o *change) buildValue(base *record.Record, sequence uint64) (value record.AccountControl, err error) {
+	generation, lastRevision := record.GetControlGeneration(sequence), uint64(record.MaxRevision-reservedRevisionCount)
+	if base != nil {
+		value = base.DecodeAccountControl()
+	}
+	for _, id := range o.Added {
+		if record.IsAccount(id) || id.HasSmallOrder() {
+			return value, fmt.Errorf("%w: device %s is not the public key of a secret one", record.ErrInvalid, id)
+		}
+		if value.FindDevice(id) < 0 {
+			value.Devices = append(value.Devices, record.Device{ID: id, FirstGeneration: generation})
+		}
+	}
+	if len(o.Revoked) > 0 {
+		value.Devices = slices.DeleteFunc(value.Devices, func(device record.Device) bool { return slices.Contains(o.Revoked, device.ID) })
+		value.MinGeneration, lastRevision = generation, record.MaxRevision
+	}
+	if revision := sequence % (1 << record.EraShift); len(value.Devices) > record.MaxDevices || revision > lastRevision {
+		return value, fmt.Errorf("%w: the account would have %d devices and %d changes, limits are %d and %d",
+			lookup.ErrQuota, len(value.Devices), revision, record.MaxDevices, lastRevision)
+	}
+	return value, nil
+}
+
+func (o *change) write(base *record.Record, sequence uint64, isConditional bool) {
+	var signed *record.Record
+	value, err := o.buildValue(base, sequence)
+	if err == nil {
+		signed, err = record.SignAccountControl(o.NetworkID, o.Root, sequence, value)
+	}
+	if err != nil {
+		o.fail(err)
+		return
+	}
+	options := lookup.WriteOptions{Timeout: o.getRemainingTime()}
+	options.OnAttempt = func(sent *record.Record) {
+		o.isSent = true
+		if o.OnAttempt != nil {
+			o.OnAttempt(sent)
+		}
+	}
+	if isConditional {
+		options.Condition = func(current lookup.GetResult) error {
+			if quorum.NewCandidate(current.Record).Version != quorum.NewCandidate(base).Version {
+				return errConflict
+			}
+			return nil
+		}
+	}
+	o.cancelStep = o.Lookup.Write([]*record.Record{signed}, options, func(err error) {
+		switch {
+		case err == nil:
+			o.onDone(listDevices(value), nil)
+		case errors.Is(err, errConflict) || errors.Is(err, lookup.ErrSuperseded):
+			o.cancelStep = o.Env.After(time.Duration(o.Env.Random().Int64N(int64(time.Second/2))), o.read)
+		default:
+			o.fail(err)
+		}
+	})
+}
+
+func listDevices(value record.AccountControl) (ids []identity.ID) {
+	for _, device := range value.Devices {
+		ids = append(ids, device.ID)
+	}
+	return ids
+}
+
+// ListDevices passes the devices of account to onDone.
+func (c *Client) ListDevices(account identity.ID, timeout time.Duration, onDone func([]identity.ID, error)) env.Cancel {
+	return c.Lookup.Get(record.DeriveKey(account, ""), lookup.GetOptions{Timeout: timeout}, func(control lookup.GetResult) {
+		err := checkControl(control.Record, control.Err)
+		if err != nil {
+			onDone(nil, err)
+		} else {
+			onDone(listDevices(control.Record.DecodeAccountControl()), nil)
+		}
+	})
+}
+
+// ListNames passes the sorted names to onDone that had a saved record before the call, except validly deleted ones.
+func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone func([]string, error)) env.Cancel {
+	return c.Lookup.List(record.DeriveKey(account, ""), lookup.ListOptions{Timeout: timeout}, func(listing *quorum.Listing, err error) {
+		if err == nil {
+			err = checkControl(listing.GetControl().Record, nil)
+		}
+		if err != nil {
+			onDone(nil, err)
+			return
+		}
+		var names []string
+		for _, item := range listing.ListItems() {
+			r := listing.GetRecord(item.Key)
+			if r.IsSignedByDevice() && (!r.IsDeletion() || r.IsRevokedBy(listing.GetControl().Record)) {
+				names = append(names, r.Name)
+			}
+		}
+		slices.Sort(names)
+		onDone(names, nil)
+	})
+}
+
+// Delete saves the final control record of the account of root. Members drop all its names, and refuse new ones. It fails
+// for a key that has no account, so that the key of a device does not pass for the root key.
+func (c *Client) Delete(root *identity.Key, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	signed, err := record.SignAccountControl(c.NetworkID, root, record.RevocationSequence, record.AccountControl{})
+	if err != nil {
+		return c.Env.After(0, func() { onDone(err) })
+	}
+	var cancelStep env.Cancel
+	deadline := c.Env.Now() + cmp.Or(options.Timeout, lookup.DefaultTimeout)
+	cancelStep = c.Lookup.Get(signed.Key(), lookup.GetOptions{Timeout: options.Timeout}, func(control lookup.GetResult) {
+		err := checkControl(control.Record, control.Err)
+		if err != nil && !errors.Is(err, lookup.ErrAccountDeleted) && !errors.Is(err, lookup.ErrReopened) {
+			onDone(err)
+			return
+		}
+		options.Timeout = max(deadline-c.Env.Now(), time.Nanosecond)
+		cancelStep = c.Lookup.Write([]*record.Record{signed}, options, onDone)
+	})
+	return func() { cancelStep() }
+}

@@ -1,0 +1,85 @@
+package aggregation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
+)
+
+// No key is hot, and no member has named the peer as an aggregator.
+func TestKnownBugAnyClientMakesAPeerAggregateColdKeys(t *testing.T) {
+	h, saved := static.NewHotRing(t, signPresence)
+	client, aggregator := h.AddReader(), h.Aggregators[0]
+	const requestCount = 80
+	for index := range requestCount {
+		key := saved.Key()
+		key[len(key)-1] = byte(index)
+		client.Endpoint.Call(h.Proofs[1].Config().Contact(0), &message.AttestRequest{Key: key}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		h.RunFor(150 * time.Millisecond)
+	}
+	h.RunFor(lookup.DefaultTimeout)
+	sentCount := static.CountSent([]*static.Peer{aggregator}, "sign_request")
+	knownbug.ExpectMiss(t, "sign requests", sentCount, 3*requestCount, 40*requestCount)
+}
+
+func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	for _, isKeyRepeated := range []bool{false, true} {
+		h, saved := static.NewHotRing(t, signPresence)
+		root, flooder, coldKey := h.Proofs[1].Config().Contact(0), h.AddReader(), saved.Key()
+		coldKey[len(coldKey)-2]++
+		env.Repeat(flooder, 10*time.Millisecond, func() {
+			if !isKeyRepeated {
+				coldKey[len(coldKey)-1]++
+			}
+			flooder.Endpoint.Call(root, &message.AttestRequest{Key: coldKey}, rpc.CallOptions{Once: true}, func(message.Message, error) {})
+		})
+		const readerCount = 20
+		acceptedCount := 0
+		for range readerCount {
+			h.RunFor(time.Second)
+			h.AddReader().Endpoint.Call(root, &message.AttestRequest{Key: saved.Key()}, rpc.CallOptions{}, func(reply message.Message, _ error) {
+				if _, isAccepted := reply.(*message.AttestAck); isAccepted {
+					acceptedCount++
+				}
+			})
+		}
+		h.RunFor(time.Second)
+		require.Equal(t, readerCount, acceptedCount, "accepted requests; the flood repeats its key: %t", isKeyRepeated)
+	}
+}
+
+// Each address sends one request a second to each member.
+func TestKnownBugFloodFromManyAddressesDisplacesReads(t *testing.T) {
+	const addressCount, readCount = 300, 10
+	c := static.New(t)
+	members, saved := c.AddMembers(4), signPresence(c)
+	large := c.Sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
+	proof := c.StartGroup("*", 1, members)
+	c.StoreRecord(saved, members)
+	c.StoreRecord(large, members)
+	for range addressCount {
+		c.AddFlooder(proof, time.Second, &message.Read{Key: large.Key(), NeedsValue: true})
+		c.RunFor(time.Second / addressCount)
+	}
+	c.RunFor(5 * time.Second)
+	failureCount := 0
+	for range readCount {
+		if result := c.Get(c.AddReader(proof), saved.Key()); result.Err != nil {
+			require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
+			failureCount++
+		}
+	}
+	knownbug.ExpectMiss(t, "failed reads", failureCount, 0, readCount/2)
+}

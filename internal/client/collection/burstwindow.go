@@ -1,0 +1,112 @@
+package collection
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// minBurstWindow reads and their cookie echoes fit the 200 ms queue of an uplink of 384 kbit/s.
+	minBurstWindow = 32
+	// maxBurstDelay is the growth of the time to an acknowledgement that shows a queue in the uplink.
+	maxBurstDelay = 60 * time.Millisecond
+	// burstSampleCount acknowledgements include one of a near and honest entry.
+	burstSampleCount = 8
+	// maxAckWait is how long a silent entry occupies the window.
+	maxAckWait = 300 * time.Millisecond
+)
+
+// burstWindow paces the first reads of many groups by their acknowledgements. The upload rate follows the uplink only
+// after seconds, and a login would by then have overflowed a slow one and have replaced most of its entries.
+// It observes the shared reads that pass through it as a Transport.
+type burstWindow struct {
+	rpc.Transport
+	env      env.Env
+	waiting  []func()
+	isPacing bool
+	// extraCapacity is added to minBurstWindow. It and the samples last until no read is pending.
+	pendingCount, extraCapacity int
+	// samples holds the latest times to an acknowledgement, and lowest is the least of all.
+	samples []time.Duration
+	lowest  time.Duration
+}
+
+// admit runs start, which sends a read, once the window has room. Retries go first, because they decide the p99.
+func (w *burstWindow) admit(isRetry bool, start func()) {
+	if isRetry {
+		w.waiting = slices.Insert(w.waiting, 0, start)
+	} else {
+		w.waiting = append(w.waiting, start)
+	}
+	w.isPacing = true
+	w.startWaiting()
+}
+
+func (w *burstWindow) startWaiting() {
+	for len(w.waiting) > 0 && w.pendingCount < minBurstWindow+w.extraCapacity {
+		start := w.waiting[0]
+		w.waiting = w.waiting[1:]
+		start()
+	}
+	if w.pendingCount == 0 {
+		*w = burstWindow{Transport: w.Transport, env: w.env}
+	}
+}
+
+// Call implements rpc.Transport.
+func (w *burstWindow) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	if _, isRead := m.(*message.SharedRead); !isRead {
+		return w.Transport.Call(to, m, options, onReply)
+	}
+	queueDelay, isPending := w.GetQueueDelay(), true
+	departsAt := w.env.Now() + queueDelay
+	w.pendingCount++
+	release := func() {
+		isPending = false
+		w.pendingCount--
+		w.startWaiting()
+	}
+	cancelWait := w.env.After(queueDelay+maxAckWait, release)
+	return w.Transport.Call(to, m, options, func(reply message.Message, err error) {
+		if isPending && err == nil {
+			cancelWait()
+			w.addSample(max(w.env.Now()-departsAt-w.env.GetReceiveDelay(), time.Millisecond))
+			release()
+		}
+		onReply(reply, err)
+	})
+}
+
+// addSample widens the window while the uplink has no queue, and narrows it otherwise.
+func (w *burstWindow) addSample(sample time.Duration) {
+	w.samples = append(w.samples[max(len(w.samples)+1-burstSampleCount, 0):], sample)
+	w.lowest = min(cmp.Or(w.lowest, sample), sample)
+	switch {
+	case w.estimateQueueDelay() > 0:
+		w.extraCapacity = max(w.extraCapacity-2, 0)
+	case len(w.waiting) > 0:
+		w.extraCapacity += 2
+	}
+}
+
+// estimateQueueDelay returns what the uplink adds to an acknowledgement, or zero if that is below maxBurstDelay.
+func (w *burstWindow) estimateQueueDelay() time.Duration {
+	if len(w.samples) < burstSampleCount || slices.Min(w.samples) <= w.lowest+maxBurstDelay {
+		return 0
+	}
+	return slices.Min(w.samples) - w.lowest
+}
+
+// GetLoadDelay implements rpc.Transport. A read and its cookie echo both pass the queue.
+func (w *burstWindow) GetLoadDelay() time.Duration {
+	if !w.isPacing {
+		return w.Transport.GetLoadDelay()
+	}
+	return max(w.Transport.GetLoadDelay(), w.estimateQueueDelay()/2)
+}

@@ -1,0 +1,128 @@
+package collection
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/routing"
+	"pollen.example/pollen/internal/network/tracing"
+)
+
+// verifyResult passes the authentic votes of the latest result of e to the calls, once its configuration is known.
+func (d *delegation) verifyResult(e *entryExchange) {
+	result := e.unverified
+	if result == nil {
+		return
+	}
+	route := d.collector.router.FindRef(result.Ref)
+	if route == nil {
+		return
+	}
+	if d.isDisclosed() {
+		e.unverified = nil
+		return
+	}
+	e.unverified, e.isClosed = nil, result.Proof.Voters.Count() >= d.countNeededVotes(route.Config)
+	valid := result.Verify(d.reader, &d.request.ReadSubject, route.Config)
+	invalid := result.Proof.Voters &^ valid
+	e.hasInvalidVotes, e.hasDelivered = e.hasInvalidVotes || invalid != 0, e.hasDelivered || valid.Count() >= route.Config.Majority()
+	e.isForged = e.isForged || invalid.Count() > route.Config.FaultLimit()
+	if valid.Count() > d.verified.Count() {
+		d.verified, d.verifiedRef = valid, result.Ref
+	}
+	for index, call := range d.calls {
+		if !call.IsDone() && route.Config.Prefix.Contains(call.Key) {
+			call.addVotes(e.ID, route, result, index, valid)
+		}
+	}
+}
+
+// addVotes counts the votes of the members in valid on the key with keyIndex.
+func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message.ReadResult, keyIndex int, valid ring.Slots) {
+	asked := c.openTally(route)
+	usefulBefore := c.operation.ListUseful(asked)
+	for _, set := range result.Sets {
+		if set.Voters&valid == 0 {
+			continue
+		}
+		vote := *set.GetVote(result.Base, keyIndex)
+		var t *Tally
+		if vote.Status != message.VoteAbstain {
+			t = c.findTally(vote.Ref)
+		}
+		if t != asked {
+			asked.declined |= set.Voters & valid
+		}
+		for slot := range (set.Voters & valid).All() {
+			if t != nil {
+				t.Add(route.Config.Members[slot].ID, vote)
+			} else {
+				c.locator.addUnresolved(route.Contact(slot), vote)
+			}
+		}
+	}
+	// The vote of the leader itself does not show that members have returned.
+	gained := c.operation.ListUseful(asked) &^ usefulBefore
+	if slot := route.Config.FindSlot(entry); slot >= 0 {
+		gained = gained.Without(slot)
+	}
+	if gained != 0 && valid == result.Proof.Voters && c.delegate.totalCount > 1 {
+		c.delegate.responsive = entry
+	}
+	if gained != 0 && c.round > 0 {
+		asked.window += gained.Count() * windowStep
+		c.delegate.attemptCount, c.backoffCount = 0, 0
+		c.endBackoff()
+	}
+	if invalid := result.Proof.Voters &^ valid; invalid != 0 {
+		c.Trace.Emit(tracing.Rejected, entry, "%d forwarded votes in %s have an invalid MAC", invalid.Count(), result.Ref)
+		if asked.IncludesHonestMember(valid) {
+			// Either these members or the leader are faulty, so the next attempt avoids both.
+			asked.suspected |= invalid
+		}
+	}
+}
+
+func (d *delegation) countNeededVotes(config *ring.Config) int {
+	if d.request.VoteCount > 0 {
+		return int(d.request.VoteCount)
+	}
+	return config.Quorum()
+}
+
+// hasRoundEnded reports whether a round has taken place, whose result the other entries would only repeat.
+func (d *delegation) hasRoundEnded() bool {
+	route := d.collector.router.FindRef(d.verifiedRef)
+	return d.verified != 0 && route != nil && d.verified.Count() >= min(route.Config.FaultLimit()+1, d.countNeededVotes(route.Config))
+}
+
+// hasForgedLeader reports whether so many entries have delivered forged results that their common leader is the likely source.
+func (d *delegation) hasForgedLeader() bool {
+	forgedCount, memberCount := 0, 0
+	for _, e := range d.entries {
+		if e.isForged {
+			forgedCount++
+		}
+		if e.isMember {
+			memberCount++
+		}
+	}
+	// A needless round costs a busy group more.
+	return forgedCount > 0 && (forgedCount == memberCount || forgedCount >= 2 && d.findLowestHold() == 0)
+}
+
+func (d *delegation) isDisclosed() bool {
+	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.isDisclosed })
+}
+
+// disclose gives the secret of the challenge to the entries that have delivered invalid votes. The reader then accepts no further vote.
+func (d *delegation) disclose() {
+	for _, e := range d.entries {
+		if e.hasInvalidVotes && !e.isDisclosed {
+			e.isDisclosed = true
+			d.collector.transport.Send(e.Contact, &message.Disclosure{ID: d.request.ComputeID(), Secret: d.reader.Disclose()})
+		}
+	}
+}

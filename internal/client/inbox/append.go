@@ -1,0 +1,145 @@
+package inbox
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/wire"
+)
+
+// workSliceSize is the number of hashes, about 2 ms, between two returns to the event loop.
+const workSliceSize = 1 << 14
+
+// Append describes one new entry.
+type Append struct {
+	Owner  identity.ID
+	Name   string
+	Sender *identity.Key
+	// Ticket is nil for a stranger.
+	Ticket  *record.Ticket
+	Value   []byte
+	Timeout time.Duration
+	// OnAttempt, if set, receives each signed entry before it leaves the client.
+	OnAttempt func(*record.Record)
+}
+
+// appender is the operation of Append.
+type appender struct {
+	*operation
+
+	options   Append
+	onDone    func(record.ItemID, error)
+	startedAt time.Duration
+	envelope  *record.Envelope
+	// firstGeneration is that of the first attempt with envelope.
+	firstGeneration uint64
+	// refusal is the error of the latest attempt, or nil.
+	refusal error
+}
+
+// Append saves an entry, and passes its ID to onDone. It takes one round trip if the client knows a recent control record.
+func (c *Client) Append(options Append, onDone func(record.ItemID, error)) env.Cancel {
+	a := &appender{operation: c.newOperation(options.Owner, options.Name, options.Timeout), options: options, onDone: onDone}
+	a.startedAt = c.Env.Now()
+	a.cancelStep = c.Env.After(0, func() {
+		err := record.ValidateName(options.Name)
+		if len(options.Value) > record.MaxEntrySize {
+			err = fmt.Errorf("%w: entry is %d bytes, limit is %d", record.ErrValueTooLarge, len(options.Value), record.MaxEntrySize)
+		}
+		switch control := c.Lookup.GetCached(a.getKey()); {
+		case err != nil:
+			a.fail(err)
+		case control == nil:
+			a.readControl(nil)
+		default:
+			a.attempt(control)
+		}
+	})
+	return a.stop
+}
+
+func (a *appender) fail(err error) {
+	if errors.Is(a.refusal, lookup.ErrOutcomeUnknown) && !errors.Is(err, lookup.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w; %w", err, lookup.ErrOutcomeUnknown)
+	}
+	a.onDone(record.ItemID{}, err)
+}
+
+// readControl starts an attempt with a newer control record than refused, which may be nil.
+func (a *appender) readControl(refused *record.Record) {
+	a.cancelStep = a.Lookup.Get(a.getKey(), lookup.GetOptions{Timeout: a.getRemainingTime()}, func(result lookup.GetResult) {
+		switch {
+		case result.Err != nil:
+			a.fail(result.Err)
+		case result.Record == nil:
+			a.fail(errNoInbox)
+		case refused != nil && result.Record.Version() == refused.Version():
+			// An honest member holds a newer one, which is spreading.
+			a.cancelStep = a.Env.After(min(time.Second, a.getRemainingTime()), func() { a.readControl(nil) })
+		default:
+			a.attempt(result.Record)
+		}
+	})
+}
+
+// attempt chooses the generation and the ID. The owner may have listed and acknowledged a refused attempt, and that
+// acknowledgement outranks only the next generation too. Later ones need a new ID, and so could deliver the value twice.
+func (a *appender) attempt(control *record.Record) {
+	floor := getGeneration(control)
+	generation := floor + record.OpenGenerationCount
+	switch {
+	case a.envelope != nil && floor <= a.firstGeneration:
+		generation = min(generation, a.firstGeneration+1)
+	case a.envelope != nil && a.Env.Now()-a.startedAt >= minRotationInterval:
+		a.fail(fmt.Errorf("%w: the owner has retired the generation of the entry during the append", lookup.ErrUnavailable))
+		return
+	default:
+		options := a.options
+		a.envelope = record.SignEnvelope(a.NetworkID, a.getKey(), options.Sender, options.Ticket, a.Env.Random().Uint64(), options.Value)
+		a.firstGeneration = generation
+	}
+	a.solveWork(control, record.BuildInboxSequence(generation, record.StateAppended))
+}
+
+func (a *appender) solveWork(control *record.Record, sequence uint64) {
+	id, bits := a.envelope.DeriveID(a.getKey()), control.DecodeInboxControl().WorkBits
+	key := record.DeriveItemKey(a.getKey(), id)
+	for range workSliceSize {
+		if a.options.Ticket != nil || record.CountEntryWorkBits(key, sequence, a.envelope.Work) >= bits {
+			a.send(control, id, a.sign(a.options.Sender, record.KindEntry, sequence, wire.Encode(a.envelope)))
+			return
+		}
+		a.envelope.Work++
+	}
+	if a.Env.Now() >= a.deadline {
+		a.fail(fmt.Errorf("%w: timeout in a proof of work of %d bits", lookup.ErrUnavailable, bits))
+		return
+	}
+	a.cancelStep = a.Env.After(0, func() { a.solveWork(control, sequence) })
+}
+
+func (a *appender) send(control *record.Record, id record.ItemID, entry *record.Record) {
+	if entry.Verify(a.NetworkID) != nil {
+		a.fail(fmt.Errorf("%w: the ticket is not one of this inbox and network", record.ErrInvalid))
+		return
+	}
+	if a.options.OnAttempt != nil {
+		a.options.OnAttempt(entry)
+	}
+	a.write(control, []*record.Record{entry}, func(err error) {
+		switch {
+		case err == nil:
+			a.onDone(id, nil)
+		case errors.Is(err, record.ErrInvalid):
+			a.refusal = errors.Join(a.refusal, err)
+			a.readControl(control)
+		default:
+			a.fail(err)
+		}
+	})
+}

@@ -1,0 +1,230 @@
+package lookup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/watch"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
+)
+
+// Errors of collections.
+var (
+	// ErrNotFound says that an inbox or an account does not exist. A read of a record has a nil Record instead.
+	ErrNotFound = errors.New("not found")
+	// ErrSignerRevoked says that a device is not one of its account. In a read, it accompanies ErrUnavailable.
+	ErrSignerRevoked = errors.New("the device is revoked or was never added")
+	// ErrAccountDeleted wraps ErrRevoked.
+	ErrAccountDeleted = fmt.Errorf("%w: its account is deleted", ErrRevoked)
+)
+
+// GetHighest passes the highest version of key to onDone that any write has announced, saved or not, and the era of its range.
+func (c *Client) GetHighest(key keyspace.Key, timeout time.Duration, onDone func(record.Version, uint16, error)) env.Cancel {
+	return c.readHighest(key, c.computeDeadline(timeout), func(highest *record.Record, err error) {
+		var era uint16
+		if route := c.router.FindRoute(key); route != nil {
+			era = route.Config.Era
+		}
+		onDone(getVersion(highest), era, err)
+	}).Stop
+}
+
+// checkSigner returns found, the result for a name of an account, unless control excludes it.
+func checkSigner(found, control GetResult) GetResult {
+	switch {
+	case control.Err == nil && control.Record != nil && control.Record.Kind == record.KindRevocation:
+		return GetResult{Err: ErrAccountDeleted}
+	case found.Record == nil:
+	case control.Err != nil:
+		return control
+	case control.Record != nil && found.Record.IsRevokedBy(control.Record):
+		err := fmt.Errorf("%w: %w: device %s has signed the latest version; write the name again", ErrUnavailable, ErrSignerRevoked,
+			found.Record.Certificate.Device)
+		return GetResult{Err: err}
+	}
+	return found
+}
+
+// Get passes a version of key to onDone that is no older than the last saved write, nor than any version that this client
+// has returned or saved. For the record of a device, it also reads the control record of the account, so that it obeys every
+// revocation that was saved before the call.
+func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
+	var found, control *GetResult
+	var cancelControl env.Cancel
+	deadline := c.computeDeadline(options.Timeout)
+	readControl := func() {
+		cancelControl = c.getUnchecked(record.MaskItem(key), GetOptions{Timeout: c.getRemainingTime(deadline)}, func(result GetResult) {
+			if control = &result; found != nil {
+				onDone(checkSigner(*found, *control))
+			}
+		})
+	}
+	cancelName := c.getUnchecked(key, options, func(result GetResult) {
+		switch found = &result; {
+		case control != nil:
+			onDone(checkSigner(*found, *control))
+		case cancelControl != nil:
+		case result.Record != nil && result.Record.IsSignedByDevice():
+			readControl()
+		default:
+			onDone(result)
+		}
+	})
+	if options.IsInAccount {
+		readControl()
+	}
+	return func() {
+		cancelName()
+		cancelControl.Stop()
+	}
+}
+
+// accountWatch follows one name of an account. It passes a state on only after a later read of the control record.
+type accountWatch struct {
+	client   *Client
+	key      keyspace.Key
+	onChange func(GetResult)
+	// latest is the state of the name, and delivered the latest result. Both are nil at first.
+	latest, delivered *GetResult
+	cancelRead        env.Cancel
+}
+
+// WatchAddress is WatchUntil for name of owner. In an account, it follows revocations too.
+func (c *Client) WatchAddress(owner identity.ID, name string, hasEnded func() bool, onChange func(GetResult)) env.Cancel {
+	key := record.DeriveKey(owner, name)
+	if !record.IsAccount(owner) {
+		return c.WatchUntil(key, hasEnded, onChange)
+	}
+	w := &accountWatch{client: c, key: key, onChange: onChange}
+	var cancelControl env.Cancel
+	cancelName := c.WatchUntil(key, hasEnded, func(result GetResult) {
+		w.latest = &result
+		if cancelControl == nil && !errors.Is(result.Err, ErrQuota) {
+			cancelControl = c.watches.AddAuxiliary(record.MaskItem(key), hasEnded, func(watch.Result) { w.review() })
+		}
+		w.review()
+	})
+	return func() {
+		cancelName()
+		cancelControl.Stop()
+		w.cancelRead.Stop()
+	}
+}
+
+// review starts one read at a time, so that a stream of versions cannot keep it from ending.
+func (w *accountWatch) review() {
+	reviewed := w.latest
+	switch {
+	case reviewed.Err != nil:
+		w.cancelRead.Stop()
+		w.cancelRead = nil
+		w.deliver(*reviewed)
+	case w.cancelRead == nil:
+		w.cancelRead = w.client.Get(record.MaskItem(w.key), GetOptions{}, func(control GetResult) {
+			w.cancelRead = nil
+			if control.Err != nil {
+				w.cancelRead = w.client.env.After(time.Second, func() {
+					w.cancelRead = nil
+					w.review()
+				})
+			} else if w.latest != reviewed {
+				w.review()
+			}
+			w.deliver(checkSigner(*reviewed, control))
+		})
+	}
+}
+
+func (w *accountWatch) deliver(result GetResult) {
+	describe := func(r GetResult) any {
+		return [...]any{getVersion(r.Record), r.Expired, r.Err == nil, errors.Is(r.Err, ErrSignerRevoked), errors.Is(r.Err, ErrRevoked)}
+	}
+	if w.delivered == nil || describe(*w.delivered) != describe(result) {
+		w.delivered = &result
+		w.onChange(result)
+	}
+}
+
+// startInAccount starts the running write with the certificates of a cached control record, or else of the current one.
+func (q *putQueue) startInAccount() {
+	control := q.client.cache.getRecord(record.MaskItem(q.key))
+	if control != nil && q.certify(control) == nil {
+		q.running.start()
+		return
+	}
+	q.readControl(func(control *record.Record) {
+		err := q.certify(control)
+		if err == nil {
+			q.running.start()
+			return
+		}
+		q.reviewed = q.running
+		q.finishWrite(err)
+	})
+}
+
+// readControl passes the control record to onDone, which is nil for an account that was never created, or ends the write.
+func (q *putQueue) readControl(onDone func(*record.Record)) {
+	c, w := q.client, q.running
+	w.describeStep("while reading the devices of the account")
+	w.cancelStep = c.Get(record.MaskItem(q.key), GetOptions{Timeout: c.getRemainingTime(w.deadline)}, func(control GetResult) {
+		if control.Err != nil {
+			q.finishWrite(control.Err)
+		} else {
+			onDone(control.Record)
+		}
+	})
+}
+
+// certify gives the puts of the running write, which have one signer, its certificate in control.
+func (q *putQueue) certify(control *record.Record) error {
+	w := q.running
+	var value record.AccountControl
+	if control != nil {
+		value = control.DecodeAccountControl()
+	}
+	index := value.FindDevice(w.last.owner.ID())
+	switch {
+	case control != nil && control.Kind == record.KindRevocation:
+		return fmt.Errorf("%w: %w", ErrSuperseded, ErrAccountDeleted)
+	case index < 0:
+		return fmt.Errorf("%w: account %s has no device %s", ErrSignerRevoked, w.last.draft.Owner, w.last.owner.ID())
+	}
+	q.generation = record.GetControlGeneration(control.Sequence)
+	for _, p := range w.puts {
+		p.draft.Certificate = &record.Certificate{Root: control.Certificate.Root, Device: p.owner.ID(), Signature: value.Devices[index].Signature}
+	}
+	return nil
+}
+
+// reviewCertificate handles err of the running write if an outdated certificate can be its cause, and reports whether it
+// does. The puts start again if the account has a later generation, unless their record is sent.
+func (q *putQueue) reviewCertificate(err error) bool {
+	w := q.running
+	isRefusal := errors.Is(err, ErrSuperseded) || errors.Is(err, record.ErrInvalid)
+	if !w.last.isInAccount() || !isRefusal || q.reviewed == w {
+		return false
+	}
+	q.reviewed = w
+	w.stop(false)
+	q.readControl(func(control *record.Record) {
+		switch {
+		case control == nil || control.Kind != record.KindRevocation && record.GetControlGeneration(control.Sequence) <= q.generation:
+			q.finishWrite(err)
+		case w.isSent:
+			q.finishWrite(cmp.Or(q.certify(control), fmt.Errorf("%w: the devices of the account changed during the write", ErrUnavailable)))
+		default:
+			q.waiting = slices.Concat(w.puts, q.waiting)
+			q.endWrite(false)
+		}
+	})
+	return true
+}
+
+func (p *put) isInAccount() bool { return p.owner != nil && record.IsAccount(p.draft.Owner) }

@@ -1,0 +1,179 @@
+package lookup
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+)
+
+// recordOverhead bounds the encoded size of a record without its name and value. A promise has promiseOverhead more.
+const recordOverhead, promiseOverhead, certificateSize = 128, 64, 129
+
+// maxQuerySize limits the records of one query to about the largest single record. At the default upload limit, a leader
+// cannot pass message.MaxBatchSize on to its group before the client replaces it.
+const maxQuerySize = record.MaxValueSize + record.MaxNameSize + recordOverhead
+
+// batch prepares and sends records of a writeJob. It splits until they lie in one range and fit into one query.
+type batch struct {
+	job     *writeJob
+	records []*record.Record
+	// isPrepared says that a quorum has accepted the promises of records.
+	isPrepared bool
+
+	releaseWindow func(succeeded bool)
+	cancelRound   env.Cancel
+}
+
+func (j *writeJob) startBatch(records []*record.Record, isPrepared bool) {
+	c, key := j.client, records[0].Key()
+	b := &batch{job: j, records: records, isPrepared: isPrepared}
+	j.batches = append(j.batches, b)
+	var prefix keyspace.Prefix
+	if cached := c.router.FindRoute(key); cached != nil {
+		prefix = cached.Config.Prefix
+	}
+	_, size := countFitting(records, prefix)
+	b.cancelRound = c.env.After(j.deadline-c.env.Now(), func() { j.replaceBatch(b, newQueueTimeoutError(key)) })
+	b.releaseWindow = c.writes.Enqueue(records[0], key, size, j.deadline, func(err error) {
+		if b.cancelRound(); err != nil {
+			j.replaceBatch(b, err)
+		} else {
+			b.awaitRoute()
+		}
+	})
+}
+
+// cancel ends the round of b, and frees its part of the window.
+func (b *batch) cancel() {
+	b.cancelRound()
+	b.releaseWindow(false)
+}
+
+// estimateSize bounds the encodings of r and of its promise.
+func estimateSize(r *record.Record) int {
+	size := recordOverhead + len(r.Name) + max(len(r.Value), promiseOverhead)
+	if r.Certificate != nil {
+		size += certificateSize
+	}
+	return size
+}
+
+// countFitting returns how many leading records lie in prefix and fit into one query, and their size.
+func countFitting(records []*record.Record, prefix keyspace.Prefix) (count, size int) {
+	for _, r := range records[:min(len(records), message.MaxBatchRecords)] {
+		if !prefix.Contains(r.Key()) || count > 0 && size+estimateSize(r) > maxQuerySize {
+			break
+		}
+		count, size = count+1, size+estimateSize(r)
+	}
+	return count, size
+}
+
+// awaitRoute keeps the records that fit, so that no promise is built in vain. The others continue in another batch.
+func (b *batch) awaitRoute() {
+	j, key := b.job, b.records[0].Key()
+	b.cancelRound = j.client.awaitRoute(key, j.deadline, func(prefix keyspace.Prefix, err error) {
+		if err != nil {
+			j.replaceBatch(b, err)
+			return
+		}
+		if count, _ := countFitting(b.records, prefix); count < len(b.records) {
+			j.startBatch(b.records[count:], b.isPrepared)
+			b.records = b.records[:count]
+		}
+		b.prepare()
+	})
+}
+
+func (b *batch) prepare() {
+	j := b.job
+	named := slices.DeleteFunc(slices.Clone(b.records), (*record.Record).IsFinal)
+	if b.isPrepared || len(named) == 0 {
+		b.send()
+		return
+	}
+	r := b.newRound(j.needsTime(named), func(result roundResult) {
+		switch index := slices.IndexFunc(named, func(r *record.Record) bool { return j.checkExpiry(r, result.time) != nil }); {
+		case result.err != nil:
+			b.handleFailure(named[result.index], result)
+		case index >= 0:
+			b.dropRecord(named[index], j.checkExpiry(named[index], result.time))
+		case result.isLatest && len(named) == len(b.records):
+			j.markAttempted(b.records)
+			b.finish()
+		default:
+			b.isPrepared, j.time = true, cmp.Or(result.time, j.time)
+			b.send()
+		}
+	})
+	for _, signed := range named {
+		r.write.Records = append(r.write.Records, j.client.buildPromise(signed, record.RolePromise))
+	}
+	b.startRound(r)
+}
+
+func (b *batch) send() {
+	j := b.job
+	if err := j.options.checkCancelled(); err != nil {
+		j.replaceBatch(b, err)
+		return
+	}
+	r := b.newRound(j.options.RequiresLive && j.needsTime(b.records), func(result roundResult) {
+		if result.err != nil {
+			b.handleFailure(b.records[result.index], result)
+			return
+		}
+		for _, sent := range b.records {
+			j.err = cmp.Or(j.err, j.checkExpiry(sent, result.time))
+		}
+		b.finish()
+	})
+	if j.options.RequiresLive {
+		r.liveTime = j.time
+	}
+	r.write.Records, r.onSend = b.records, func() { j.markAttempted(b.records) }
+	b.startRound(r)
+}
+
+func (b *batch) newRound(needsTime bool, onDone func(roundResult)) *round {
+	terms := message.WriteTerms{AllowsNewer: b.job.options.AllowsNewer, NeedsTime: needsTime}
+	return &round{client: b.job.client, write: message.Write{WriteTerms: terms}, onDone: onDone}
+}
+
+func (b *batch) startRound(r *round) {
+	r.start(b.job.deadline)
+	b.cancelRound = r.stop
+}
+
+// handleFailure splits b if the round has failed because of culprit, or else fails all its records.
+func (b *batch) handleFailure(culprit *record.Record, result roundResult) {
+	j, index := b.job, slices.Index(b.records, culprit)
+	switch {
+	case errors.Is(result.err, errSeveralQueries):
+		j.replaceBatch(b, nil, b.records[:index], b.records[index:])
+	case errors.Is(result.err, errContested) && len(b.records) > 1:
+		j.replaceBatch(b, nil, b.records[index:index+1], slices.Concat(b.records[:index], b.records[index+1:]))
+	case errors.Is(result.err, errEarlierEra):
+		b.dropRecord(culprit, result.explainError(culprit, j.options.AllowsNewer, b.isPrepared))
+	default:
+		j.replaceBatch(b, result.explainError(culprit, j.options.AllowsNewer, b.isPrepared))
+	}
+}
+
+// dropRecord fails one record with err and writes the others in a new batch.
+func (b *batch) dropRecord(dropped *record.Record, err error) {
+	b.job.replaceBatch(b, err, slices.DeleteFunc(slices.Clone(b.records), func(r *record.Record) bool { return r == dropped }))
+}
+
+func (b *batch) finish() {
+	b.releaseWindow(true)
+	for _, saved := range b.records {
+		b.job.client.rememberSaved(saved)
+	}
+	b.job.replaceBatch(b, nil)
+}

@@ -1,0 +1,36 @@
+package lookup
+
+import (
+	"pollen.example/pollen/internal/format/quorum"
+	"pollen.example/pollen/internal/format/record"
+)
+
+// CountVotes implements aggregation.Reader.
+func (r *read) CountVotes() int { return r.call.CountVotes() }
+
+// GetHeldRecord implements aggregation.Reader.
+func (r *read) GetHeldRecord() *record.Record { return r.held.Complete.Record }
+
+// AddAttestation implements aggregation.Reader. If verified is below the client's minimum version,
+// the members decide the read.
+func (r *read) AddAttestation(verified *record.Record, votes *quorum.Tally) {
+	if r.held.Add(verified); !r.finishIfBlob() {
+		r.decide(votes, r.call.Stop)
+	}
+}
+
+// HandleHotKey implements aggregation.Reader.
+func (r *read) HandleHotKey() {
+	if next := r.client.latestReads[r.call.Key]; next != nil {
+		next.startAfter(0)
+	}
+}
+
+// HandleFallback implements aggregation.Reader.
+func (r *read) HandleFallback() {
+	if r.state == readAggregating {
+		r.askMembers()
+	} else {
+		r.call.Advance()
+	}
+}

@@ -1,0 +1,171 @@
+package lookup
+
+import (
+	"fmt"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/client/collection"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/quorum"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/network/routing"
+)
+
+const (
+	// In each tick, a listing asks more voters of each set that it has not covered yet.
+	listingTickInterval = 500 * time.Millisecond
+	// retryTickCount is the number of ticks after which it asks failed voters again, and doubles its allowance.
+	retryTickCount = 4
+)
+
+// ListOptions control one List.
+type ListOptions struct {
+	// Timeout is the time after which the listing is unavailable. Zero selects DefaultTimeout.
+	Timeout time.Duration
+	// MinControl makes only those members count whose control record has at least that sequence.
+	MinControl uint64
+}
+
+// listingRead is the operation of List. Members vote with a digest of their set of items, and it fetches the sets that
+// differ from its own. spec/inbox.pml is the model.
+type listingRead struct {
+	client   *Client
+	key      keyspace.Key
+	options  ListOptions
+	deadline time.Duration
+	onDone   func(*quorum.Listing, error)
+	held     *quorum.Listing
+	// covered holds the votes whose sets held covers.
+	covered map[record.Version]bool
+
+	// The other fields belong to the current attempt. fetcher is nil until the call has a target.
+	call    *collection.Call
+	fetcher *setFetcher
+	// initialControl is the sequence of the control record that was held before any member voted.
+	initialControl uint64
+	cancelTick     env.Cancel
+}
+
+// List passes the state of the collection of key to onDone, with every item that was saved before the call or a newer
+// version. The listing must not be modified. It is also set with ErrReopened.
+func (c *Client) List(key keyspace.Key, options ListOptions, onDone func(*quorum.Listing, error)) env.Cancel {
+	r := &listingRead{
+		client: c, key: record.DeriveListingKey(key), options: options, deadline: c.computeDeadline(options.Timeout),
+		onDone: onDone, held: quorum.NewListing(key), covered: map[record.Version]bool{},
+	}
+	cached, found := c.cache.listings.Get(r.key)
+	if found {
+		r.held = cached.Clone()
+	}
+	r.startAttempt()
+	return func() { r.call.Stop() }
+}
+
+func (r *listingRead) startAttempt() {
+	r.covered[r.held.ComputeVersion()] = true
+	r.fetcher, r.initialControl = nil, r.held.GetControl().Version.Sequence
+	r.call = r.client.collector.NewRead(r, r.key, r.deadline, nil)
+	r.call.FailAtDeadline(func(err error) { r.onDone(nil, err) })
+	r.call.AddCleanup(func() {
+		r.cancelTick.Stop()
+		// The next listing continues from here, so a collection that takes longer than one timeout is listed in the end.
+		r.client.cache.listings.Add(r.key, r.held.Clone())
+	})
+	r.scheduleTick()
+	r.call.StartRead()
+}
+
+func (r *listingRead) scheduleTick() {
+	r.cancelTick = overload.StartTimer(r.client.env, r.client.transport, listingTickInterval, overload.Reply, func() {
+		if r.fetcher != nil && r.fetcher.votes.Voted() != 0 {
+			r.fetcher.tick()
+		}
+		r.scheduleTick()
+		r.call.Advance()
+	})
+}
+
+func (r *listingRead) AcceptRoute(target *routing.Route) { r.fetcher = newSetFetcher(r, target) }
+
+// BuildQuery sets IsFallback, because no aggregator answers such a read.
+func (r *listingRead) BuildQuery(header message.QueryHeader, needsValue bool) message.Query {
+	read := &message.Read{QueryHeader: header, Key: r.key, NeedsValue: needsValue, IsFallback: true}
+	if needsValue {
+		read.Known = r.held.ComputeVersion()
+	}
+	return read
+}
+
+// AddRecord takes the control record, which completes the listing of an empty collection.
+func (r *listingRead) AddRecord(_ identity.ID, attached *record.Record) {
+	if attached != nil && attached.Key() == record.MaskItem(r.key) && r.addRecords([]*record.Record{attached}) {
+		r.covered[r.held.ComputeVersion()] = true
+	}
+}
+
+// addRecords merges records, which have keys of the collection, and reports whether all are valid.
+func (r *listingRead) addRecords(records []*record.Record) bool {
+	var era uint16
+	if target := r.call.GetTarget(); target != nil {
+		era = target.Config().Era
+	}
+	if record.VerifyAll(records, r.client.network.ID) != nil {
+		return false
+	}
+	for _, verified := range records {
+		if verified.Era() > era {
+			return false
+		}
+		r.held.Add(record.Item{Key: verified.Key(), Version: verified.Version()}, verified)
+	}
+	return true
+}
+
+// ListUseful leaves out as many uncovered voters as the quorum can spare, if those have failed or are slow. The call then
+// asks other members.
+func (r *listingRead) ListUseful(t *collection.Tally) ring.Slots {
+	useful := t.Filter(func(vote *message.Vote) bool { return vote.Status == message.VoteVersion })
+	if r.fetcher == nil || t.Config().Ref != r.fetcher.votes.Config().Ref {
+		return useful
+	}
+	failed, slow := r.fetcher.listDoubtful()
+	useful &^= failed
+	for slot := range (useful & slow).All() {
+		if (t.Voted() &^ useful).Count() < t.Config().Size()-t.Config().Quorum() {
+			useful = useful.Without(slot)
+		}
+	}
+	return useful
+}
+
+func (r *listingRead) Evaluate() bool {
+	t, f := r.call.GetTarget(), r.fetcher
+	f.advance(t.Tally)
+	control := r.held.GetControl().Version
+	switch {
+	case control.Era() > t.Config().Era || !f.isComplete(r.options.MinControl):
+		return t.IsDecisive(r.ListUseful(t))
+	case control.Sequence == r.initialControl || f.isComplete(control.Sequence):
+		r.finish(t)
+	default:
+		// A control record that was signed during the attempt can drop an entry whose carried copy earlier votes lack.
+		r.call.Succeed(t)
+		r.startAttempt()
+	}
+	return false
+}
+
+func (r *listingRead) finish(t *collection.Tally) {
+	r.call.Succeed(t)
+	r.held.Era = t.Config().Era
+	var err error
+	if !r.held.GetControl().Record.IsValidInEra(r.held.Era) {
+		err = fmt.Errorf("%w: %w, and collection %.8s has not been created since", ErrUnavailable, ErrReopened, r.key)
+	}
+	r.onDone(r.held, err)
+}

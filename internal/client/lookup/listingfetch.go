@@ -1,0 +1,291 @@
+package lookup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/quorum"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/routing"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// maxListedItems limits the set of one member.
+	maxListedItems = 1 << 16
+	// Anyone can sign entries, so a set adds at most firstAllowance items that may have no honest holder. That doubles
+	// every retryTickCount ticks.
+	firstAllowance = 16
+	// parallelSourceCount is the number of voters that supply the records of a large set at once.
+	// Each tick allows hedgeCount more.
+	parallelSourceCount, hedgeCount = 4, 2
+	fetchTimeout                    = 3 * time.Second
+	// fetchReplySize saves the round trip for an address check if the reply is small.
+	fetchReplySize = 2800
+)
+
+// setFetcher obtains the sets for which the members of one configuration have voted.
+type setFetcher struct {
+	*listingRead
+
+	route *routing.Route
+	// votes outlast the rounds of the call, because a busy collection has another set each time that a member votes.
+	votes *quorum.Tally
+	// sets is in the order of the first votes.
+	sets []*votedSet
+	// holders has, for each missing item, the voters of the known sets that include it.
+	holders map[record.Item]ring.Slots
+	// requestedAt holds the time of the first request for each item, by any set.
+	requestedAt map[record.Item]time.Duration
+	tickCount   int
+}
+
+// votedSet is the progress with one version that members have voted for.
+type votedSet struct {
+	version record.Version
+	voters  ring.Slots
+	// missing is valid once isListed is set. It holds the items that the listing lacks.
+	missing  []record.Item
+	isListed bool
+	// requestedAt holds the time of the latest request of this set for each item.
+	requestedAt map[record.Item]time.Duration
+	// The latest request to a voter is running, or else it has answered or failed.
+	running, answered, failed ring.Slots
+	firstTick                 int
+}
+
+func newSetFetcher(r *listingRead, route *routing.Route) *setFetcher {
+	return &setFetcher{
+		listingRead: r, route: route, votes: quorum.NewTally(route.Config),
+		holders: map[record.Item]ring.Slots{}, requestedAt: map[record.Item]time.Duration{},
+	}
+}
+
+// isComplete applies the read rule to each key: a quorum, whose control records have at least minControl, holds nothing newer
+// than the listing there. The quorums may differ, so entries that a sender has given to few members need not be fetched.
+func (f *setFetcher) isComplete(minControl uint64) bool {
+	var known ring.Slots
+	for _, set := range f.sets {
+		if set.version.Sequence > minControl && (set.isListed || f.covered[set.version]) {
+			known |= set.voters
+		}
+	}
+	if !f.votes.IsDecisive(known) {
+		return false
+	}
+	newerHolders := map[keyspace.Key]ring.Slots{}
+	for _, set := range f.sets {
+		for _, item := range set.missing {
+			newerHolders[item.Key] |= set.voters
+		}
+	}
+	// A newer control record can stand for the item of any key.
+	known &^= newerHolders[record.MaskItem(f.key)]
+	for _, holders := range newerHolders {
+		if !f.votes.IsDecisive(known &^ holders) {
+			return false
+		}
+	}
+	return true
+}
+
+// listDoubtful returns the voters whose votes are of no use, and those whose sets are slow and may have no honest voter.
+func (f *setFetcher) listDoubtful() (failed, slow ring.Slots) {
+	failed = f.votes.Filter(func(vote *message.Vote) bool { return vote.Version.Sequence <= f.options.MinControl })
+	for _, set := range f.sets {
+		switch {
+		case f.covered[set.version]:
+		case set.voters&^set.failed == 0:
+			failed |= set.voters
+		case !f.votes.IncludesHonestMember(set.voters) && (f.tickCount > set.firstTick || set.failed != 0):
+			slow |= set.voters
+		}
+	}
+	return failed, slow
+}
+
+// addVotes takes the first vote of each member from latest, and a later one if that is of more use.
+func (f *setFetcher) addVotes(latest *quorum.Tally) {
+	failed, _ := f.listDoubtful()
+	for slot := range latest.FilterStatus(message.VoteVersion).All() {
+		vote, previous := latest.GetVote(slot), f.votes.GetVote(slot)
+		isBetter := failed.Has(slot) || f.covered[vote.Version] && !f.covered[previous.Version] || previous.IsPartial && !vote.IsPartial
+		if f.votes.Voted().Has(slot) && (!isBetter || vote == previous) {
+			continue
+		}
+		f.votes.Retain(f.votes.Voted().Without(slot))
+		f.votes.Add(f.route.Config.Members[slot].ID, vote)
+		if !slices.ContainsFunc(f.sets, func(set *votedSet) bool { return set.version == vote.Version }) {
+			f.sets = append(f.sets, &votedSet{version: vote.Version, requestedAt: map[record.Item]time.Duration{}, firstTick: f.tickCount})
+		}
+	}
+}
+
+// tick lets the voters that have failed try again from time to time.
+func (f *setFetcher) tick() {
+	f.tickCount++
+	for _, set := range f.sets {
+		if (f.tickCount-set.firstTick)%retryTickCount == 0 {
+			set.failed = 0
+		}
+	}
+}
+
+// advance fetches a set with an honest voter at once, and the others once a quorum has voted or a tick has passed.
+func (f *setFetcher) advance(latest *quorum.Tally) {
+	f.addVotes(latest)
+	for _, set := range f.sets {
+		set.voters = f.votes.Filter(func(vote *message.Vote) bool { return vote.Version == set.version })
+		for _, item := range set.missing {
+			f.holders[item] |= set.voters
+		}
+	}
+	f.sets = slices.DeleteFunc(f.sets, func(set *votedSet) bool { return set.voters == 0 })
+	for _, set := range f.sets {
+		f.dropCovered(set)
+	}
+	if f.isComplete(f.options.MinControl) {
+		return
+	}
+	for _, set := range f.sets {
+		isDue := f.votes.IncludesHonestMember(set.voters) || f.votes.IsQuorum(f.votes.Voted()) || f.tickCount > 0
+		if isDue && !f.covered[set.version] {
+			f.sendRequests(set)
+		}
+	}
+}
+
+// dropCovered shortens the missing items of set. An honest holder has verified an acknowledgement, which has no content.
+func (f *setFetcher) dropCovered(set *votedSet) {
+	control := f.held.GetControl().Record
+	set.missing = slices.DeleteFunc(set.missing, func(item record.Item) bool {
+		_, state := record.SplitInboxSequence(item.Version.Sequence)
+		if control != nil && control.Kind == record.KindInbox && state == record.StateAcknowledged && f.hasHonestHolder(item) {
+			f.held.Add(item, nil)
+		}
+		return f.held.Covers(item)
+	})
+	if set.isListed && len(set.missing) == 0 {
+		f.covered[set.version] = true
+	}
+}
+
+func (f *setFetcher) hasHonestHolder(item record.Item) bool {
+	return f.votes.IncludesHonestMember(f.holders[item])
+}
+
+// sendRequests keeps enough voters of set busy.
+func (f *setFetcher) sendRequests(set *votedSet) {
+	sourceCount := 1 + hedgeCount*(f.tickCount-set.firstTick)
+	if set.isListed {
+		sourceCount += parallelSourceCount - 1
+	}
+	for set.running.Count() < sourceCount {
+		idle := set.voters &^ set.running &^ set.failed
+		if idle == 0 {
+			return
+		}
+		if !set.isListed {
+			f.requestPage(set, f.chooseSource(set, idle), nil)
+			continue
+		}
+		batch := f.selectBatch(set)
+		if len(batch) == 0 {
+			return
+		}
+		f.requestRecords(set, f.chooseSource(set, idle), batch)
+	}
+}
+
+// chooseSource prefers a voter that has answered, and at first the nearest. Faulty ones may all be near, so others are random.
+func (f *setFetcher) chooseSource(set *votedSet, idle ring.Slots) (slot int) {
+	if f.tickCount == set.firstTick {
+		idle = cmp.Or(idle&f.route.Frontends, idle)
+	}
+	ranked := f.client.ranker.Rank(f.route.Config, cmp.Or(idle&set.answered, idle), func(int) time.Duration { return 0 })
+	if set.running|set.failed == 0 {
+		return ranked[0]
+	}
+	return ranked[f.client.env.Random().IntN(len(ranked))]
+}
+
+// selectBatch returns missing items of set that are not on their way. Another set gets one tick for an item.
+func (f *setFetcher) selectBatch(set *votedSet) (batch []record.Item) {
+	now, doubtfulCount := f.client.env.Now(), 0
+	for _, item := range set.missing {
+		if !f.hasHonestHolder(item) {
+			doubtfulCount++
+		}
+	}
+	isAllowed := doubtfulCount <= firstAllowance<<min(f.tickCount/retryTickCount, 16)
+	for _, item := range set.missing {
+		isRequested := env.IsRecent(max(f.requestedAt[item], set.requestedAt[item]), now, listingTickInterval)
+		if !isRequested && len(batch) < message.MaxKeyCount && (isAllowed || f.hasHonestHolder(item)) {
+			batch = append(batch, item)
+		}
+	}
+	return batch
+}
+
+// sendRequest passes the reply of slot to handleReply. If that returns false, or no reply comes, the voter has failed.
+func sendRequest[R message.Message](f *setFetcher, set *votedSet, slot int, request message.Message, handleReply func(R) bool) {
+	set.running = set.running.With(slot)
+	options, call := rpc.CallOptions{Timeout: fetchTimeout, ReplySize: fetchReplySize}, f.call
+	call.AddCleanup(rpc.Call(f.client.transport, f.route.Contact(slot), request, options, func(reply R, err error) {
+		set.running = set.running.Without(slot)
+		if err == nil && handleReply(reply) {
+			set.answered = set.answered.With(slot)
+		} else {
+			set.failed = set.failed.With(slot)
+		}
+		call.Advance()
+	}))
+}
+
+// requestPage asks slot for the items of set that follow items.
+func (f *setFetcher) requestPage(set *votedSet, slot int, items []record.Item) {
+	request := &message.ListingRequest{Key: f.key, Version: set.version, Offset: uint32(len(items))}
+	sendRequest(f, set, slot, request, func(page *message.ListingPage) bool {
+		for _, listed := range page.Items {
+			items = append(items, record.Item{Key: record.DeriveItemKey(record.MaskItem(f.key), listed.ID), Version: listed.Version})
+		}
+		switch {
+		case set.isListed:
+		case len(page.Items) == message.MaxPageItems && len(items) < maxListedItems:
+			f.requestPage(set, slot, items)
+		case record.ComputeListingVersion(items) == set.version:
+			set.missing, set.isListed = items, true
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// requestRecords asks slot for the records of batch.
+func (f *setFetcher) requestRecords(set *votedSet, slot int, batch []record.Item) {
+	var keys []keyspace.Key
+	for _, item := range batch {
+		keys, set.requestedAt[item] = append(keys, item.Key), f.client.env.Now()
+		f.requestedAt[item] = cmp.Or(f.requestedAt[item], f.client.env.Now())
+	}
+	isUnrequested := func(supplied *record.Record) bool {
+		return !slices.Contains(keys, supplied.Key()) && supplied.Key() != record.MaskItem(f.key)
+	}
+	sendRequest(f, set, slot, &message.RecordBatchRequest{Keys: keys}, func(reply *message.RecordBatch) bool {
+		isValid := !slices.ContainsFunc(reply.Records, isUnrequested) && f.addRecords(reply.Records)
+		isComplete := true
+		for _, item := range batch {
+			isComplete = isComplete && f.held.Covers(item)
+			delete(set.requestedAt, item)
+			// A time that is not zero, and not recent.
+			f.requestedAt[item] = -listingTickInterval
+		}
+		return isValid && (isComplete || message.CountValueBytes(reply.Records) >= message.MaxBatchSize && f.held.Covers(batch[0]))
+	})
+}

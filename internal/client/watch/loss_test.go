@@ -1,0 +1,224 @@
+package watch_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
+	"pollen.example/pollen/internal/testnet/slowtest"
+)
+
+// watchBound is the time within which a watch delivers the current state or ErrUnavailable.
+const watchBound = time.Minute
+
+// signRosterUpdates returns a record for each of the first 20 contacts of startRoster.
+func signRosterUpdates(c *static.Cluster, sequence, expiresAt uint64) (updates []*record.Record) {
+	for index := range 20 {
+		updates = append(updates, c.Sign(record.Record{Name: fmt.Sprint(index), Sequence: sequence, ExpiresAt: expiresAt}))
+	}
+	return updates
+}
+
+func writeEach(c *static.Cluster, writer *static.Peer, records []*record.Record) {
+	for _, r := range records {
+		require.NoError(c.T, c.Write(writer, r))
+	}
+}
+
+func requireRosterStates(t *testing.T, latest []lookup.GetResult, expected []*record.Record, isExpired bool) {
+	t.Helper()
+	for index, r := range expected {
+		require.Equal(t, lookup.GetResult{Record: r, Expired: isExpired}, latest[index], "contact %d", index)
+	}
+}
+
+func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	for name, loseSubscriptions := range map[string]func(c *static.Cluster, members []*static.Peer, watcher *static.Peer){
+		"members restart": func(c *static.Cluster, members []*static.Peer, _ *static.Peer) {
+			for _, p := range members {
+				p.Mux = new(rpc.Mux)
+				p.StartVoter(c.Parameters.ID)
+			}
+		},
+		"notifications are lost": func(_ *static.Cluster, _ []*static.Peer, watcher *static.Peer) {
+			watcher.Intercept = func(request *rpc.Request) bool {
+				_, isNotification := request.Message.(*message.Notification)
+				return isNotification
+			}
+			watcher.After(20*time.Second, func() { watcher.Intercept = nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := static.New(t)
+			members := c.AddMembers(16)
+			proof := c.StartGroup("*", 1, members)
+			writer, watcher := c.AddReader(proof), c.AddReader(proof)
+			latest, lostAt := startRoster(c, watcher), c.Now()
+			loseSubscriptions(c, members, watcher)
+			missed, later := signRosterUpdates(c, 1, 0), signRosterUpdates(c, 2, 0)
+			writeEach(c, writer, missed)
+			c.RunFor(lostAt + watchBound - c.Now())
+			requireRosterStates(t, latest, missed, false)
+
+			writeEach(c, writer, later)
+			c.RunFor(3 * time.Second)
+			requireRosterStates(t, latest, later, false)
+		})
+	}
+}
+
+// A member notifies nobody of a record that it gets by repair.
+func TestRosterFindsUpdatesThatArriveByRepair(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(7)
+	latest, repaired := startRoster(c, c.AddReader(c.StartGroup("*", 1, members))), signRosterUpdates(c, 1, 0)
+	for _, r := range repaired {
+		c.StoreRecord(r, members)
+	}
+	c.RunFor(watchBound)
+	requireRosterStates(t, latest, repaired, false)
+}
+
+func TestRosterThatStartsOfflineReportsEveryKey(t *testing.T) {
+	c := static.New(t)
+	watcher := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
+	c.LossShare = 1
+	for _, result := range startRoster(c, watcher) {
+		require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
+	}
+}
+
+// The frontends of the watcher's route answer it, but the other members may be saving writes without them.
+func TestRosterDoesNotRelyOnIsolatedMembers(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(16)
+	static.PutBehindNAT(members[4:]...)
+	latest := startRoster(c, c.AddReader(c.StartGroup("*", 1, members)))
+	static.KillPeers(members[4:])
+	for _, p := range members[:4] {
+		p.Memberships[0].IsIsolated = true
+	}
+	c.RunFor(watchBound)
+	for _, result := range latest {
+		require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
+	}
+}
+
+func TestRosterReportsExpiryAfterSuspend(t *testing.T) {
+	for _, stopsWallClock := range []bool{false, true} {
+		t.Run(fmt.Sprint("wall clock stops: ", stopsWallClock), func(t *testing.T) {
+			const lifetime = time.Hour
+			c := static.New(t)
+			proof := c.StartGroup("*", 1, c.AddMembers(7))
+			watcher, expiring := c.AddReader(proof), signRosterUpdates(c, 1, uint64(c.WallTime().Add(lifetime).Unix()))
+			writeEach(c, c.AddReader(proof), expiring)
+			latest := startRoster(c, watcher)
+			requireRosterStates(t, latest, expiring, false)
+			if stopsWallClock {
+				watcher.SuspendAllClocks()
+			} else {
+				watcher.Suspend()
+			}
+			c.RunFor(lifetime)
+			watcher.Resume()
+			c.RunFor(watchBound)
+			requireRosterStates(t, latest, expiring, true)
+		})
+	}
+}
+
+func TestRosterNeedsNoQuorumReadsWhileFaultyMembersIgnoreChecks(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(7)
+	for _, p := range members[:2] {
+		p.Intercept = func(request *rpc.Request) bool {
+			_, isCheck := request.Message.(*message.Subscribe)
+			return isCheck
+		}
+	}
+	latest := startRoster(c, c.AddReader(c.StartGroup("*", 1, members)))
+	readCount := countSentReads(c)
+	c.RunFor(5 * time.Minute)
+	require.Equal(t, readCount, countSentReads(c))
+	require.Equal(t, make([]lookup.GetResult, rosterSize), latest)
+}
+
+func TestUnavailableRangeDoesNotDelayWatchesOfAnother(t *testing.T) {
+	c := static.New(t)
+	lost := c.AddMembers(4)
+	proofs := []*ring.Proof{c.StartGroup("0*", 1, lost), c.StartGroup("1*", 1, c.AddMembers(4))}
+	watcher := c.AddReader(proofs...)
+	static.KillPeers(lost[:2])
+	outcomes := make([]*lookup.GetResult, largeRosterSize)
+	var healthy []int
+	for index := range outcomes {
+		key := record.DeriveKey(c.Owner.ID(), fmt.Sprint(index))
+		if proofs[1].Config().Prefix.Contains(key) {
+			healthy = append(healthy, index)
+		}
+		watcher.Client.Watch(key, func(result lookup.GetResult) { outcomes[index] = &result })
+	}
+	c.RunFor(2 * lookup.DefaultTimeout)
+	for _, index := range healthy {
+		require.Equal(t, &lookup.GetResult{}, outcomes[index])
+	}
+	c.RunFor(watchBound - 2*lookup.DefaultTimeout)
+	require.False(t, slices.Contains(outcomes, nil), "a watch has reported neither a state nor an error")
+}
+
+func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	requestCount := 0
+	for _, p := range members {
+		p.Intercept = func(request *rpc.Request) bool {
+			subscribe, isSubscribe := request.Message.(*message.Subscribe)
+			if isSubscribe && subscribe.LeaseSeconds > 0 {
+				requestCount += len(subscribe.States)
+				request.Reply(&message.SubscribeReply{ServedMask: math.MaxUint16, CurrentMask: math.MaxUint16})
+			}
+			return isSubscribe
+		}
+	}
+	latest, saved := startRoster(c, c.AddReader(c.StartGroup("*", 1, members))), c.SignValue("0", 1)
+	requestCount = 0
+	c.RunFor(2 * time.Minute)
+	require.LessOrEqual(t, requestCount, 5*rosterSize, "one check of each key in 35 s, and a few early ones")
+	c.StoreRecord(saved, members)
+	for _, p := range members {
+		p.Intercept = nil
+	}
+	c.RunFor(watchBound)
+	require.Equal(t, lookup.GetResult{Record: saved}, latest[0])
+}
+
+func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	measureIdleBytes := func(keyCount int) uint64 {
+		c := static.New(t)
+		watcher := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
+		for index := range keyCount {
+			watcher.Client.Watch(record.DeriveKey(c.Owner.ID(), fmt.Sprint(index)), func(result lookup.GetResult) { require.NoError(t, result.Err) })
+		}
+		c.RunFor(time.Minute)
+		byteCount := countSentBytes(c)
+		c.RunFor(20 * time.Minute)
+		return countSentBytes(c) - byteCount
+	}
+	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(largeRosterSize)
+	knownbug.ExpectMiss(t, "growth of the idle traffic", float64(largeByteCount)/float64(smallByteCount), 1.5, 4)
+}

@@ -1,0 +1,238 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/serving/replica"
+	"pollen.example/pollen/internal/storage/statesync"
+	"pollen.example/pollen/internal/storage/store"
+)
+
+const (
+	// maxLagCount is the number of missing records that recent writes can explain.
+	maxLagCount = 64
+	// idleRepairFactor multiplies the interval of anti-entropy while no handoff is pending.
+	idleRepairFactor = 3
+)
+
+// handoff is a member's state in taking a range over and in passing it on.
+type handoff struct {
+	// successors are decided, and durable.
+	successors []*view
+
+	// hasTakenOver is set if the member became ready in this process.
+	hasTakenOver bool
+	// served holds the successors for which the freeze or promise is durable.
+	served         []*view
+	reportedActive bool
+
+	repairer statesync.Repairer
+	// joint is set if the member was open at its freeze, in this process.
+	joint *replica.Joint
+	// frozenIndex is the store at that freeze.
+	frozenIndex store.Index
+
+	createdAt, frozenAt                                                          time.Duration
+	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
+}
+
+// freeze stops ordinary acknowledgements in this configuration, because successor is decided.
+func (m *membership) freeze(successor *view) {
+	if slices.Contains(m.successors, successor) || len(m.successors) >= maxSuccessors {
+		return
+	}
+	if m.isOpen() {
+		m.joint = &replica.Joint{Continuing: listJointSlots(m.config, successor.config), Keys: map[keyspace.Key]bool{}}
+		m.frozenIndex = m.store.Snapshot()
+	}
+	m.markFrozen(successor)
+	m.frozenAt = m.env.Now()
+	m.log("frozen", "successor", successor.config.Ref)
+	m.manager.acceptList(m.deferredList)
+	m.startServing()
+	m.notify(successor.config, listNewcomers(m.config, successor.config), successor)
+	if m.yielded != nil && successor.succeeds(m.yielded.predecessors[0]) {
+		// The upper half takes no part in the decision of a merge.
+		m.notify(m.yielded.config, m.yielded.config.AllSlots(), successor)
+	}
+}
+
+// listNewcomers returns the slots of successor whose members are not in predecessor.
+func listNewcomers(predecessor, successor *ring.Config) (newcomers ring.Slots) {
+	for slot, member := range successor.Members {
+		if predecessor.FindSlot(member.ID) < 0 {
+			newcomers = newcomers.With(slot)
+		}
+	}
+	return newcomers
+}
+
+// listServedViews returns the configurations for which the member is a source.
+func (m *membership) listServedViews() []*view {
+	if m.promised != nil {
+		return []*view{m.promised}
+	}
+	return slices.Clone(m.successors)
+}
+
+// startServing makes the member a source for its successors, once its freeze or promise is durable.
+func (m *membership) startServing() {
+	m.save()
+	served := m.listServedViews()
+	m.store.Sync(func() {
+		m.served = served
+		m.updateCheckpointOffer()
+	})
+}
+
+// updateCheckpointOffer takes part in the checkpoint from the durable freeze until the successor is active.
+func (m *membership) updateCheckpointOffer() {
+	if m.state.Has(lifecycle.Stopped) || m.promised != nil || m.replacedAt != 0 {
+		m.cancelOffer.Stop()
+		m.repairer.Stop()
+		return
+	}
+	for _, successor := range m.served {
+		// One signature serves both halves of a split, so the member must have stored both.
+		isComplete := successor.config.Origin != ring.OriginSplit || len(m.served) > 1
+		if m.cancelOffer == nil && isComplete && successor.config.Origin != ring.OriginMergeRelease {
+			m.cancelOffer = m.checkpoints.Offer(m.config, successor.config, m.mayDiscardUnsavedRecord)
+		}
+	}
+}
+
+// mayDiscardUnsavedRecord reports whether the store does not hold key on behalf of a later configuration,
+// in which a record that this one never saved may have been saved. After a restart, the member
+// no longer knows its joint acknowledgements. The key of a sealed membership may await its export.
+func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
+	return m.joint != nil && !m.joint.Keys[key] && !m.manager.isSealedKey(key) && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
+		return other.config.Supersedes(m.config.Ref) &&
+			(other.state.Has(lifecycle.TookOver) || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
+	})
+}
+
+// listReplacements returns the proven configurations that take the range over from this member.
+func (m *membership) listReplacements() []*view {
+	if m.promised != nil && m.promised.proof != nil {
+		return []*view{m.promised}
+	}
+	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool { return v.config.Origin == ring.OriginMergeRelease })
+}
+
+// areAllReplacements reports whether the member has replacements and each satisfies condition.
+func (m *membership) areAllReplacements(condition func(*view) bool) bool {
+	if len(m.successors) == 0 && m.promised == nil {
+		return false
+	}
+	replacements := m.listReplacements()
+	return len(replacements) > 0 && !slices.ContainsFunc(replacements, func(v *view) bool { return !condition(v) })
+}
+
+// isReplaced reports whether the successors are active.
+func (m *membership) isReplaced() bool { return m.areAllReplacements((*view).isActive) }
+
+func (m *membership) advanceHandoff() {
+	for _, v := range append(m.listReplacements(), m.view) {
+		v.updateActivation()
+		m.publishRoute(v)
+	}
+	m.updateCheckpointOffer()
+	if m.proof != nil && m.promised == nil {
+		m.acquireState()
+		m.confirmMergeRelease()
+		m.retireIfSuccessorsAreReady()
+	}
+	if m.isActive() && !m.reportedActive {
+		m.reportedActive = true
+		m.inheritRecoveryPlans()
+		m.save()
+		m.manager.counters.count(m.config.Origin)
+		m.log("active")
+		if m.proof != nil && (len(m.proof.Steps) > 0 || m.config.IsListExhausted()) && m.isFirstAnnouncer() {
+			m.announce()
+		}
+		m.scheduleTick(m.timing.debounce)
+	}
+	if m.replacedAt == 0 && m.isReplaced() {
+		m.replacedAt = m.env.Now()
+		m.stopTransfers()
+	}
+}
+
+func (m *membership) retireIfSuccessorsAreReady() {
+	isReady := func(v *view) bool { return v.isActive() || v.certifyReady() != nil }
+	if !m.state.Has(lifecycle.Retired) && m.areAllReplacements(isReady) {
+		m.state.Add(lifecycle.Retired)
+	}
+	if m.state.Has(lifecycle.Retired) {
+		m.publish(ring.Claim{Kind: ring.ClaimRetire})
+	}
+}
+
+// pullHandoffFacts repairs the lost statements and notifications of a handoff.
+func (m *membership) pullHandoffFacts() {
+	if m.yielded != nil && len(m.successors) == 0 && !m.isMergeReleaseConfirmed() {
+		m.manager.pull(m.yielded.predecessors[0], ring.ClaimMergeRelease)
+	}
+	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
+		for _, predecessor := range m.predecessors {
+			if predecessor.member == nil || predecessor.member.state.Has(lifecycle.Retired) {
+				m.manager.pull(predecessor, ring.ClaimRetire)
+			}
+			if predecessor.member == nil && !m.state.Has(lifecycle.TookOver) {
+				// A predecessor signs no checkpoint until it knows its successor.
+				notify := m.notifyOne
+				if m.config.Origin == ring.OriginMerge {
+					// The upper half has not decided the merge, so each of its members needs a notification.
+					notify = m.notify
+				}
+				notify(predecessor.config, predecessor.config.AllSlots(), m.view)
+			}
+		}
+	}
+	for _, replacement := range m.listReplacements() {
+		if !m.manager.isFullyKnown(replacement.tag) {
+			m.manager.completeView(replacement)
+		}
+		if replacement.member == nil {
+			m.manager.pull(replacement, ring.ClaimReady)
+		}
+		m.notifyUnreadyMember(replacement)
+	}
+}
+
+// notifyUnreadyMember tells one member of v that has not announced ready about its slot.
+func (m *membership) notifyUnreadyMember(v *view) {
+	m.notifyOne(v.config, v.config.AllSlots()&^v.pool.ListPresent(ring.ClaimReady), v)
+}
+
+// repair runs anti-entropy with a random member. It does so more often before a handoff, which must transfer whatever
+// still differs, and once after it, because newcomers have missed the writes with joint acknowledgements.
+func (m *membership) repair() {
+	interval := m.timing.repair
+	if m.pendingSince == 0 && m.env.Now()-m.createdAt > 2*interval {
+		interval *= idleRepairFactor
+	}
+	if m.tryStartInterval(&m.repairedAt, overload.ExtendTimeout(m.transport, interval, overload.Reply)) {
+		m.startRepairSession()
+	}
+}
+
+// startRepairSession repeats itself quickly while the member lacks many records, for which it can sign no state.
+func (m *membership) startRepairSession() {
+	if !m.state.Has(lifecycle.CaughtUp) || m.state.Has(lifecycle.Promised|lifecycle.Retired|lifecycle.Stopped) {
+		return
+	}
+	m.runRepair(&m.repairer, m.view, func(newerCount int) {
+		if m.isOpen() && newerCount > maxLagCount {
+			m.cancelRepair.Stop()
+			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.repair/10), overload.Reply, m.startRepairSession)
+		}
+	})
+}

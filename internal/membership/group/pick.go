@@ -1,0 +1,37 @@
+package group
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/format/ring"
+)
+
+// pickMember returns a random other member of config that is not a suspect, if there is one.
+// It prefers monitors, which need no relay.
+func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
+	others := g.listOtherSlots(config)
+	responsive := others &^ g.detector.ListSuspects(config)
+	preferred := responsive
+	if g.env.Random().IntN(4) != 0 {
+		preferred &= config.Monitors()
+	}
+	for _, slots := range []ring.Slots{preferred, responsive, others} {
+		if slots != 0 {
+			return config.Contact(g.pickSlot(slots)), true
+		}
+	}
+	return ring.Contact{}, false
+}
+
+// pickSlot returns a random element of slots, which is not empty.
+func (s *services) pickSlot(slots ring.Slots) int {
+	return slices.Collect(slots.All())[s.env.Random().IntN(slots.Count())]
+}
+
+// listOtherSlots returns the slots of config without that of the local peer.
+func (s *services) listOtherSlots(config *ring.Config) ring.Slots {
+	if own := config.FindSlot(s.key.ID()); own >= 0 {
+		return config.AllSlots().Without(own)
+	}
+	return config.AllSlots()
+}

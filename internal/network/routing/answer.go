@@ -1,0 +1,112 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/directory"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// hintMemory is how long after NoteHotKey the local member counts as the holder of a hot key.
+	hintMemory = 2 * time.Second
+	// Such a member sends no whole route while its upload queue exceeds maxHotRouteDelay.
+	maxHotRouteDelay = 200 * time.Millisecond
+)
+
+// repairRate limits the searches that the requests of other peers cause.
+var repairRate = ratelimit.Rate{Interval: 10 * time.Second, Burst: 64}
+
+// NoteHotKey records that the local member has shed a read of a hot key.
+func (r *Router) NoteHotKey() { r.hintedAt = r.env.Now() }
+
+func (r *Router) isShedding() bool { return env.IsRecent(r.hintedAt, r.env.Now(), hintMemory) }
+
+func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteRequest) {
+	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: estimateReplySize(m)}) {
+		return
+	}
+	if m.Held == nil && m.Exact == nil && r.isShedding() && r.transport.GetQueueDelay() > maxHotRouteDelay {
+		// Whole routes for a crowd would delay the hints that send it to the aggregators.
+		return
+	}
+	reply := new(message.RouteReply)
+	if answer := r.chooseAnswer(m); answer != nil {
+		reply = m.BuildReply(answer.Proof)
+		reply.Hints = answer.Hints
+	} else if held := r.table.find(m.Target); held != nil && m.Held != nil && held.Config.Ref == *m.Held {
+		reply.Hints = held.Hints
+	}
+	request.Reply(reply)
+}
+
+func (r *Router) handleReferralRequest(request *rpc.Request, m *message.ReferralRequest) {
+	count, distances := min(int(m.EntryCount), message.MaxRowEntries), directory.Distances(m.Distances)
+	if len(m.Targets) == 0 || !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(m.Targets) * count * entrySize}) {
+		return
+	}
+	if m.HasFailed {
+		r.repairRoute(m.Targets[0], m.Held)
+	}
+	if len(distances) == 0 {
+		// The requester has chosen a near peer to ask.
+		distances = r.ranker.Distances
+	}
+	referral := new(message.Referral)
+	for _, target := range m.Targets {
+		row := r.findRow(target, distances, count, r.chooseAnswer(&message.RouteRequest{Target: target, Held: m.Held}))
+		isListed := slices.ContainsFunc(referral.Rows, func(other message.Row) bool { return other.Prefix == row.Prefix })
+		if len(row.Entries) > 0 && !isListed {
+			referral.Rows = append(referral.Rows, row.Row)
+		}
+	}
+	request.Reply(referral)
+}
+
+// repairRoute refreshes the route to target, because another peer has failed to reach that range
+// with the route held, which may be nil. All members of a group can leave long before its route is due.
+func (r *Router) repairRoute(target keyspace.Prefix, held *ring.Ref) {
+	known, now := r.table.find(target), r.env.Now()
+	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
+	isCurrent := known != nil && (known.IsConfirmedSince(now-interval) || env.IsRecent(known.searchedAt, now, interval) ||
+		held != nil && known.Config.Compare(*held) > 0)
+	isSearching := slices.ContainsFunc(r.running, func(s *search) bool { return s.key.Prefix(r.EstimateDepth()).Overlaps(target) })
+	if r.options.IsPeer && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {
+		r.Search(target.FirstKey(), SearchOptions{Width: MaxWidth, IsSuspect: true, isBackground: true}, func(*Route, error) {})
+	}
+}
+
+// chooseAnswer returns the route that helps the sender of m most, or nil.
+func (r *Router) chooseAnswer(m *message.RouteRequest) *Route {
+	if m.Exact != nil {
+		return r.table.findRef(*m.Exact)
+	}
+	staleBefore := r.env.Now() - staleRouteAge
+	owner := r.table.find(m.Target)
+	switch {
+	case owner != nil && m.Held != nil && owner.Config.Compare(*m.Held) <= 0 && owner.IsConfirmedSince(staleBefore):
+		return nil
+	case owner != nil && (owner.IsConfirmedSince(staleBefore) || owner.Config.FindSlot(r.transport.Self()) >= 0):
+		return owner
+	}
+	return r.findClosestRoute(m.Target)
+}
+
+// findClosestRoute returns the route that shares the most leading bits with target, preferably a confirmed one, or nil.
+func (r *Router) findClosestRoute(target keyspace.Prefix) *Route {
+	now := r.env.Now()
+	return r.table.findBest(func(other *Route) int {
+		score := int(other.Config.Prefix.CommonLength(target))
+		if !other.IsUnconfirmed(now) {
+			score += ring.MaxDepth + 1
+		}
+		return score
+	})
+}

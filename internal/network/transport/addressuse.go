@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"pollen.example/pollen/internal/base/lru"
+)
+
+const (
+	// maxIdleTime is how long a link or an address is remembered without use. It exceeds the timeout of a NAT mapping.
+	maxIdleTime = 10 * time.Minute
+	// minRetainedCount is the number of links or addresses that stay regardless, which covers the members of a few groups.
+	minRetainedCount = 256
+)
+
+// addressUse holds the times of the latest datagrams to and from one address. A link cannot: a process has
+// two keys, and nobody else can tell that its ephemeral key belongs to its ID.
+type addressUse struct{ sentAt, receivedAt time.Duration }
+
+func (s *socketState) openAddressUse(address netip.AddrPort) *addressUse {
+	use, found := s.addressUses.Get(address)
+	if !found {
+		lru.RemoveIdle(s.addressUses, minRetainedCount, func(oldest *addressUse) bool {
+			return s.env.Now()-max(oldest.sentAt, oldest.receivedAt) > maxIdleTime
+		})
+		use = new(addressUse)
+		s.addressUses.Add(address, use)
+	}
+	return use
+}
+
+// GetAddressUse implements rpc.Transport.
+func (t *Endpoint) GetAddressUse(address netip.AddrPort) (sentAt, receivedAt time.Duration) {
+	if use, found := t.addressUses.Peek(unmapAddress(address)); found {
+		return use.sentAt, use.receivedAt
+	}
+	return 0, 0
+}

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"bytes"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/packet"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// narrowFragmentSize keeps datagrams under 720 bytes on a path that drops full ones.
+	narrowFragmentSize = fragmentSize / 2
+	narrowFrameSize    = maxFrameSize - fragmentSize + narrowFragmentSize
+	// mtuLifetime is the validity of the result of a test of a path.
+	mtuLifetime = 10 * time.Minute
+)
+
+// mtuTestRate limits the tests of all paths, each of which costs two full datagrams.
+var mtuTestRate = ratelimit.Rate{Interval: time.Minute, Burst: 4}
+
+// linkMTU is what is known about full datagrams on the path to one peer. Times are zero for never.
+type linkMTU struct {
+	testedAt, failedAt time.Duration
+	// wideFailedAt is when the path last dropped all wide fragments of a reply.
+	wideFailedAt time.Duration
+	// isRequested reports whether the peer's latest datagram asked for narrow ones.
+	isRequested bool
+}
+
+// localMTU infers from the paths to several peers that the local access link is narrow.
+type localMTU struct {
+	tests ratelimit.Bucket
+	// failureCount counts the failed tests since the latest full datagram arrived.
+	failureCount            int
+	failedAt, fullArrivedAt time.Duration
+	// wideFailureCount counts the replies that lost all wide fragments since the latest one arrived.
+	wideFailureCount int
+	wideFailedAt     time.Duration
+	// isNarrow is the argument of SetNarrowCondition, or nil.
+	isNarrow func() bool
+}
+
+// SetNarrowCondition limits datagrams in both directions to narrow fragments while isNarrow returns true.
+func (t *Endpoint) SetNarrowCondition(isNarrow func() bool) { t.mtu.isNarrow = isNarrow }
+
+// hasNarrowPath reports whether local tests or the layer below show that full datagrams to or from peer do not fit.
+func (t *Endpoint) hasNarrowPath(peer *link) bool {
+	if t.mtu.isNarrow != nil && t.mtu.isNarrow() {
+		return true
+	}
+	failedAt := peer.mtu.failedAt
+	if t.mtu.failureCount > 1 {
+		failedAt = t.mtu.failedAt
+	}
+	return failedAt != 0 && t.env.Now()-failedAt < mtuLifetime
+}
+
+// getFrameLimit returns the space for frames in a datagram to peer.
+func (t *Endpoint) getFrameLimit(peer *link) int {
+	if peer.mtu.isRequested || t.hasNarrowPath(peer) {
+		return narrowFrameSize
+	}
+	return maxFrameSize
+}
+
+// applyMTU returns via with its current isNarrow.
+func (t *Endpoint) applyMTU(peer *link, via path) path {
+	via.isNarrow = min(t.getFrameLimit(peer), t.getFrameLimit(via.getNextHop(peer))) < maxFrameSize
+	return via
+}
+
+// testMTU finds out whether c is overdue because its next hop gets only small datagrams through, as
+// behind a tunnel that sends no ICMP error. Small pings must succeed before and after a full one fails.
+func (t *Endpoint) testMTU(c *call) {
+	if !t.isMTUSuspect(c) {
+		return
+	}
+	c.hasTestedMTU = true
+	now, hop := t.env.Now(), c.via.getNextHop(c.peer)
+	if env.IsRecent(hop.mtu.testedAt, now, mtuTestRate.Interval) || t.getFrameLimit(hop) < maxFrameSize || !t.mtu.tests.Take(now, mtuTestRate) {
+		return
+	}
+	hop.mtu.testedAt = now
+	contact := ring.Contact{ID: hop.id}
+	if !c.via.isReturn {
+		contact.Address = c.via.address
+	}
+	steps := []message.Message{&message.Ping{}, &message.PathTest{}, &message.Ping{}}
+	var runStep func(step int)
+	runStep = func(step int) {
+		_, isFull := steps[step].(*message.PathTest)
+		test := &call{isInternal: true, contact: contact, options: rpc.CallOptions{Timeout: 4 * hop.rtt.getTimeout(0)}}
+		test.onReply = func(_ message.Message, err error) {
+			switch {
+			case isFull == (err == nil) || isFull && t.load.IsProcessorBusy(t.env.Now()):
+			case step < len(steps)-1:
+				runStep(step + 1)
+			default:
+				hop.mtu.failedAt, t.mtu.failedAt = t.env.Now(), t.env.Now()
+				t.mtu.failureCount++
+			}
+		}
+		t.submitCall(test, steps[step])
+	}
+	runStep(0)
+}
+
+// isMTUSuspect reports whether the size of its datagrams could keep c from being answered. A caller
+// that hedges needs no test while the local access link passes full datagrams.
+func (t *Endpoint) isMTUSuspect(c *call) bool {
+	isAccessWide := env.IsRecent(t.mtu.fullArrivedAt, c.startedAt, mtuLifetime)
+	mayTest := !c.isInternal && !c.options.IsNamedByRequester && !c.hasTestedMTU
+	if !mayTest || c.attemptCount == 0 || c.answered {
+		return false
+	}
+	if isAccessWide && (c.options.Once || c.silenceCount+c.repairCount < 2) {
+		return false
+	}
+	isLarge := c.responded || max(len(c.request.payload), c.options.ReplySize) > narrowFragmentSize
+	return isLarge || c.silenceCount > 1 && !bytes.Equal(c.request.payload, encodedPing)
+}
+
+// answerPathTest ends the test with a small reply during an overload, which also makes calls overdue.
+func answerPathTest(request *rpc.Request) {
+	if request.Admit(overload.Work{Class: overload.ClassRead, Bytes: packet.MaxSize, Level: overload.MaxLevel}) {
+		request.Reply(request.Message)
+	} else {
+		request.Reply(&message.Ack{})
+	}
+}

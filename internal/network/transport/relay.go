@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/packet"
+	"pollen.example/pollen/internal/network/overload"
+)
+
+// handleForward passes a datagram on to a peer whose own datagrams have arrived here. The
+// sender cannot name an address, and an envelope cannot be relayed twice.
+func (t *Endpoint) handleForward(in *incoming) {
+	if in.via.relay != nil || len(in.payload) <= packet.IDSize || len(in.payload) > maxDirectPayload {
+		t.stats.Drops[dropMalformed]++
+		return
+	}
+	target := t.links.find(identity.ID(in.payload))
+	if target == nil || !target.address.IsValid() && !target.candidate.IsValid() {
+		t.stats.Drops[dropNoPath]++
+		return
+	}
+	via := path{address: target.address, isReturn: true}
+	if !via.address.IsValid() {
+		// A caller that awaits a reply through this relay has not proved its address yet.
+		via.address = target.candidate
+	}
+	// The sender names the class, but gets only the share of one source in it.
+	label := t.getLabel(nameRelay, overload.Class(in.argument), in.via.address)
+	t.sendSingleFrame(target, via, label, frame{kind: kindForwarded, exchange: t.newExchange(), payload: in.payload[packet.IDSize:]})
+}
+
+// handleForwarded unwraps a relayed datagram. Its replies return through the same relay.
+func (t *Endpoint) handleForwarded(in *incoming) {
+	if in.via.relay != nil {
+		t.stats.Drops[dropMalformed]++
+		return
+	}
+	t.receiveDatagram(path{address: in.via.address, relay: in.peer, isReturn: true}, in.payload)
+}

@@ -1,0 +1,170 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen.example/pollen/internal/format/archive"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/storage/store"
+)
+
+const (
+	// occupancyBits is the length of the prefixes by which an inventory remembers where a store has records.
+	occupancyBits = 12
+	// verificationBatchSize is the number of signatures that are verified together.
+	verificationBatchSize = 256
+)
+
+// StoppedStore opens the store of a stopped peer, and passes it to read. Several run concurrently.
+type StoppedStore func(read func(*store.Store) error) error
+
+// inventory describes stopped stores, of which only a few are open at a time.
+type inventory struct {
+	networkID [32]byte
+	stores    []StoppedStore
+	// occupied holds, for each store, the prefixes in which it has records.
+	occupied [][]keyspace.Prefix
+	// configs are those in which a store was ready to serve, and members the identities that any store has had.
+	configs map[ring.Ref]*ring.Config
+	members map[identity.ID]bool
+}
+
+// versionedRecord saves the hash that each comparison would cost.
+type versionedRecord struct {
+	*record.Record
+
+	version record.Version
+}
+
+// MergeStores passes disjoint ranges that cover prefixes to output. Each has the newest version of every key that any
+// of stores holds, and counts the members of its newest group to which one of them belonged.
+func MergeStores(
+	ctx context.Context,
+	networkID [32]byte,
+	stores []StoppedStore,
+	prefixes []keyspace.Prefix,
+	output Output,
+) error {
+	v := &inventory{
+		networkID: networkID,
+		stores:    stores,
+		configs:   map[ring.Ref]*ring.Config{},
+		members:   map[identity.ID]bool{},
+	}
+	v.occupied = make([][]keyspace.Prefix, len(stores))
+	err := v.readStores(ctx, func(int) bool { return true }, v.addStore)
+	if err != nil {
+		return err
+	}
+	for _, prefix := range keyspace.Union(prefixes) {
+		for _, part := range ring.PartitionByNewest(prefix, slices.Collect(maps.Values(v.configs))) {
+			err := v.exportRange(ctx, part, output)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readStores passes each selected store to read, one at a time. It opens several at once, since opening is slow.
+func (v *inventory) readStores(
+	ctx context.Context,
+	isSelected func(index int) bool,
+	read func(int, *store.Store) error,
+) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), WorkerCount))
+	var mutex sync.Mutex
+	for index, open := range v.stores {
+		workers.Go(func() error {
+			if ctx.Err() != nil || !isSelected(index) {
+				return ctx.Err()
+			}
+			return open(func(s *store.Store) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				return read(index, s)
+			})
+		})
+	}
+	return workers.Wait()
+}
+
+func (v *inventory) addStore(index int, s *store.Store) error {
+	var occupied []keyspace.Prefix
+	for entry := range s.Entries(keyspace.Prefix{}) {
+		prefix := entry.Key.Prefix(occupancyBits)
+		if len(occupied) == 0 || occupied[len(occupied)-1] != prefix {
+			occupied = append(occupied, prefix)
+		}
+	}
+	v.occupied[index] = keyspace.Union(occupied)
+	memberships, err := group.ListStoredMemberships(s)
+	for _, m := range memberships {
+		v.members[m.MemberID] = true
+		if m.IsReady && !m.Config.IsLoading() {
+			v.configs[m.Config.Ref] = m.Config
+		}
+	}
+	return err
+}
+
+func (v *inventory) exportRange(ctx context.Context, part ring.Part, output Output) error {
+	exported, newest := archive.Range{Prefix: part.Prefix}, map[keyspace.Key]versionedRecord{}
+	if part.Config != nil {
+		isAbsent := func(member ring.Member) bool { return !v.members[member.ID] }
+		exported.SetGroup(part.Config, len(slices.DeleteFunc(slices.Clone(part.Config.Members), isAbsent)))
+	}
+	hasRecords := func(index int) bool { return slices.ContainsFunc(v.occupied[index], part.Prefix.Overlaps) }
+	err := v.readStores(ctx, hasRecords, func(_ int, s *store.Store) error { return v.mergeStore(s, part.Prefix, newest) })
+	if err != nil {
+		return err
+	}
+	var records []*record.Record
+	compareKeys := func(a, b keyspace.Key) int { return bytes.Compare(a[:], b[:]) }
+	for _, key := range slices.SortedFunc(maps.Keys(newest), compareKeys) {
+		// A peer stores no record of a future era, so a later one shows a group that no store has belonged to.
+		if newest[key].Era() > exported.Era {
+			exported = archive.Range{Prefix: part.Prefix, Era: newest[key].Era()}
+		}
+		records = append(records, newest[key].Record)
+	}
+	return output(exported, records)
+}
+
+// mergeStore adds the records of s that newest lacks, or holds without their value.
+func (v *inventory) mergeStore(s *store.Store, prefix keyspace.Prefix, newest map[keyspace.Key]versionedRecord) error {
+	var added []*record.Record
+	for entry := range s.Entries(prefix) {
+		if held, exists := newest[entry.Key]; exists {
+			order := entry.Version.Compare(held.version)
+			if order < 0 || order == 0 && (entry.Pruned || !held.Pruned) {
+				continue
+			}
+		}
+		r, err := s.Get(entry.Key)
+		if err != nil {
+			return err
+		}
+		newest[entry.Key], added = versionedRecord{r, entry.Version}, append(added, r)
+	}
+	for batch := range slices.Chunk(added, verificationBatchSize) {
+		err := record.VerifyAll(batch, v.networkID)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

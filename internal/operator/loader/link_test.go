@@ -1,0 +1,56 @@
+package loader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/operator/loader"
+	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+func TestResetReadsAndLoadsMembersBehindNAT(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 3, 0, cluster.ShortenLists, cluster.DisableResizes)
+	o.AddHiddenPeers(12, true)
+	o.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == groupSize })
+	o.StoreRecords(o.Peers, 200, 1000)
+	// The mappings of the sealed members must outlast the interruption.
+	request := loader.Request{Prefixes: wholeRing}
+	o.killReset(request, string(loader.StepExport), 0)
+	o.RunFor(5 * time.Minute)
+	o.requireReset(request, loader.OutcomeComplete)
+	require.GreaterOrEqual(t, o.results[0].RecordCount, uint64(200+cluster.RecordCount))
+	o.RequireAllSaved()
+}
+
+// The uplink queues a second of datagrams, and drops the rest. One full batch to all members takes longer than that.
+func TestLoadAdaptsToASlowUplink(t *testing.T) {
+	slowtest.Skip(t)
+	const bytesPerSecond, recordCount, valueSize = 100_000, 300, 2000
+	o := startOperator(t, 2*groupSize, 0)
+	o.StoreRecords(o.Peers, recordCount, valueSize)
+	var idleAt time.Duration
+	o.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		queueDelay := time.Duration(0)
+		if sender == o.host {
+			if idleAt-o.Now() > time.Second {
+				return
+			}
+			idleAt = max(idleAt, o.Now()) + time.Duration(len(packet.Payload))*time.Second/bytesPerSecond
+			queueDelay = idleAt - o.Now()
+		}
+		o.Deliver(virtual.DefaultDelay+queueDelay, packet)
+	})
+	startedAt := o.Now()
+	o.requireReset(loader.Request{Prefixes: wholeRing}, loader.OutcomeComplete)
+	minDuration := groupSize * recordCount * valueSize * time.Second / bytesPerSecond
+	t.Log(o.Now()-startedAt, minDuration)
+	require.Less(t, o.Now()-startedAt, 2*minDuration)
+	require.Len(t, o.file.Resets.Resets, 1)
+	o.RequireAllSaved()
+}

@@ -1,0 +1,336 @@
+// Package loader runs "pollen ring reset": it signs a reset, reads each range from its sealed members and from an
+// archive, and loads and opens the new groups. Package reset has the protocol of each step.
+//
+// The loader saves what it has signed before it sends it, so a later run resumes. It saves no records: the sealed
+// members keep them until the new group serves. Without the saved state, a later run signs another reset and finds
+// those members again.
+//
+// A run has one round for each reset. A second follows if the sealed members show that a range is wider or in a later
+// era than planned, if a new group fails or a neighbour stalls, and to discard records. So an era ends only after the
+// sealed members have had their whole time to answer.
+package loader
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/control/reset"
+	"pollen.example/pollen/internal/format/archive"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
+	"pollen.example/pollen/internal/operator/export"
+)
+
+const (
+	maxRoundCount = 4
+	maxErrorCount = 8
+	retryInterval = time.Second
+	// stepTimeout covers a supervisor that has just started, and samples no group until its registry has refilled.
+	stepTimeout = 15 * time.Minute
+)
+
+// Errors of a run, besides ring.ErrReset and those of the archive and the Workspace.
+var (
+	// ErrNotPermitted means that a range has no source that the Request permits.
+	ErrNotPermitted = errors.New("no permitted source")
+	// ErrUnavailable means that the supervisor or a new group did not answer.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOtherReset means that the Workspace holds an unfinished reset of other ranges.
+	ErrOtherReset = errors.New("another reset is unfinished")
+	// ErrInvalidState means that the Workspace is damaged, or that a copy of it has continued the reset.
+	ErrInvalidState = errors.New("the saved state of an unfinished reset is damaged or outdated")
+)
+
+// Request is what the operator asks for. Each range gets its best source, and a flag only permits a worse one.
+type Request struct {
+	Prefixes []keyspace.Prefix
+	// Archive, if set, is merged with the records of the members.
+	Archive *archive.Reader
+	// MembersGone asserts that the members that do not answer will never serve again without the reset.
+	MembersGone bool
+	// AcceptRollback permits a source that may lack saved writes, and DiscardRecords a new era. Both need MembersGone.
+	AcceptRollback, DiscardRecords bool
+	// IsNewRing asserts that the network has never had a ring.
+	IsNewRing bool
+}
+
+// Options are the dependencies of a run.
+type Options struct {
+	Request
+
+	Env     env.Env
+	Network *ring.Network
+	// Node is a client that follows network updates. Its key is LoaderKey, the result of LoadKey.
+	Node               *node.Node
+	LoaderKey, RootKey *identity.Key
+	Workspace          Workspace
+	// SaveResets durably puts the list into the operator's network file.
+	SaveResets func(*ring.ResetList) error
+	// OnProgress runs before each step, and after each batch of records.
+	OnProgress func(Progress)
+}
+
+// Step is a part of a run.
+type Step string
+
+// The steps, in their order. Those from StepSeal on run once for each new group.
+const (
+	StepSurvey  Step = "asking the members"
+	StepCheck   Step = "waiting until the supervisor is ready"
+	StepSign    Step = "signing the reset"
+	StepPublish Step = "waiting for the supervisor to store the reset"
+	StepSeal    Step = "sealing the old members"
+	StepExport  Step = "reading the records"
+	StepWait    Step = "waiting for missing members"
+	StepProbe   Step = "checking that the missing members are gone"
+	StepSample  Step = "waiting for the supervisor to sample a group"
+	StepStart   Step = "starting the new group"
+	StepLoad    Step = "loading the records"
+	StepCommit  Step = "committing at the old members"
+	StepOpen    Step = "opening the new group"
+)
+
+// Progress describes a run.
+type Progress struct {
+	Step   Step
+	Prefix keyspace.Prefix
+	// Cause, if set, says why the step is repeated.
+	Cause string
+	// FinishedCount of the GroupCount new groups of the round are finished. LoadedCount is the number of their records.
+	FinishedCount, GroupCount, LoadedCount int
+}
+
+// Result describes one range after a run.
+type Result struct {
+	Prefix  keyspace.Prefix `json:"prefix"`
+	Era     uint16          `json:"era"`
+	Outcome Outcome         `json:"outcome"`
+	// MemberCount members of a group of GroupSize have supplied the range. GroupSize is zero if no group was found.
+	MemberCount uint8  `json:"member_count"`
+	GroupSize   uint8  `json:"group_size"`
+	RecordCount uint64 `json:"record_count"`
+}
+
+// loader is the state of one run.
+type loader struct {
+	Options
+
+	client *export.Client
+	driver *reset.Driver
+	onDone func([]Result, error)
+	plan   plan
+	// isResumed is set while the round is that of an earlier run.
+	isResumed  bool
+	roundCount int
+	// fencedAt is when each old group that still runs has either learned of the reset or stopped acknowledging writes.
+	fencedAt time.Duration
+	progress Progress
+	results  []Result
+	errs     []error
+	// nextRanges are those of the next round.
+	nextRanges []plannedRange
+}
+
+// Start runs a reset, or resumes the one in the Workspace. onDone runs once, also with the results of a run that has
+// failed in part. After a success the caller deletes the Workspace. To interrupt a run, stop its process.
+func Start(options Options, onDone func([]Result, error)) {
+	l := &loader{Options: options, onDone: onDone, client: export.NewClient(options.Env, options.Network, options.Node)}
+	l.Prefixes = keyspace.Union(l.Prefixes)
+	l.driver = reset.NewDriver(l.Env, l.Node.Transport, l.Network, l.LoaderKey)
+	l.Env.After(0, func() {
+		l.reportStep(StepSurvey, l.Prefixes[0])
+		l.fetchResets(l.beginRun)
+	})
+}
+
+// beginRun resumes the saved reset if it is still the latest of its ranges. known is the union of all lists.
+func (l *loader) beginRun(known *ring.ResetList, conflicting []keyspace.Prefix) {
+	isLatest := func(r plannedRange) bool { return known.IsLoader(l.LoaderKey.ID(), r.prefix) }
+	isUnfinished := slices.ContainsFunc(l.plan.ranges, isLatest)
+	switch {
+	case isUnfinished && !slices.Equal(keyspace.Union(slices.Concat(l.Prefixes, l.plan.requested)), l.Prefixes):
+		l.finish(fmt.Errorf("%w: it has the ranges %s", ErrOtherReset, l.plan.requested))
+	case isUnfinished && len(conflicting) == 0 && slices.Equal(l.Prefixes, l.plan.requested) && l.isPlanCurrent(known):
+		l.isResumed = true
+		l.publishResets(known)
+	default:
+		l.findUnfinishedRanges(known, func(unfinished []keyspace.Prefix) {
+			l.surveyRanges(
+				known,
+				slices.Concat(conflicting, unfinished),
+				func(ranges []plannedRange) { l.startRound(known, ranges) },
+			)
+		})
+	}
+}
+
+// isPlanCurrent reports whether the reset of the plan has this loader's key, and no later one in list overlaps it.
+func (l *loader) isPlanCurrent(list *ring.ResetList) bool {
+	return !slices.ContainsFunc(l.plan.ranges, func(r plannedRange) bool {
+		return !list.IsLoader(l.LoaderKey.ID(), r.prefix) || list.FindLatest(r.prefix).Number != l.plan.getNumber()
+	})
+}
+
+// startRound signs a reset of ranges that follows those of known.
+func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
+	l.reportStep(StepSign, ranges[0].prefix)
+	ranges = joinRanges(ranges)
+	var listed []ring.ResetRange
+	for _, r := range ranges {
+		listed = append(listed, ring.ResetRange{Prefix: r.prefix, Era: r.era})
+	}
+	list, err := known.Append(l.Network.ID, l.RootKey, l.LoaderKey.ID(), listed, l.Env.WallTime())
+	if err == nil {
+		l.plan = plan{requested: l.Prefixes, resets: list, ranges: ranges, proofs: l.plan.proofs}
+		err = l.savePlan()
+	}
+	if err != nil {
+		l.finish(err)
+		return
+	}
+	l.isResumed, l.nextRanges = false, nil
+	l.publishResets(list)
+}
+
+func (l *loader) publishResets(list *ring.ResetList) {
+	err := l.SaveResets(list)
+	if err == nil {
+		_, err = l.Network.ApplyResets(list)
+	}
+	if err != nil {
+		l.finish(err)
+		return
+	}
+	l.Node.Router.DropRevokedRoutes()
+	l.roundCount++
+	l.reportStep(StepPublish, l.plan.ranges[0].prefix)
+	var errs []error
+	runConcurrently(l.plan.ranges, func(r plannedRange, onDone func()) {
+		if len(errs) > 0 {
+			l.Env.After(0, onDone)
+			return
+		}
+		publish := func(onResult func(error)) { l.fetchSealedProofs(r.prefix, onResult) }
+		l.retryStep(StepPublish, r.prefix, publish, func(err error) {
+			if err != nil {
+				errs = append(errs, err)
+			}
+			onDone()
+		})
+	}, func() {
+		if len(errs) > 0 {
+			l.finish(errs[0])
+			return
+		}
+		l.fencedAt = l.Env.Now() + l.Network.Timing.GetFenceWait()
+		l.loadGroups()
+	})
+}
+
+// fetchSealedProofs has the supervisor store the reset, and adds the old configurations that it knows to the plan.
+func (l *loader) fetchSealedProofs(prefix keyspace.Prefix, onDone func(error)) {
+	l.driver.Publish(prefix, l.MembersGone, func(sealed []*ring.Proof, err error) {
+		l.plan.addProofs(sealed)
+		onDone(err)
+	})
+}
+
+// loadGroups fixes the prefixes of the new groups, unless an earlier run has, and takes each through its steps.
+func (l *loader) loadGroups() {
+	if !l.plan.isPartitioned {
+		l.plan.ranges, l.plan.isPartitioned = l.partitionRanges(), true
+	}
+	err := l.savePlan()
+	if err != nil {
+		l.finish(err)
+		return
+	}
+	l.progress.FinishedCount, l.progress.GroupCount = 0, len(l.plan.ranges)
+	runConcurrently(l.plan.ranges, l.startTransfer, l.finishRound)
+}
+
+// finishRound looks for stalled neighbours again, because one may have stalled since the survey.
+func (l *loader) finishRound() {
+	if len(l.errs) > 0 {
+		l.finish(joinErrors(l.errs))
+		return
+	}
+	l.addStalledRanges(l.Network.Resets, removeCoveredRanges(l.nextRanges), func(ranges []plannedRange, stalled []Result) {
+		switch {
+		case len(ranges) == 0:
+			l.results = append(l.results, stalled...)
+			l.finish(nil)
+		case l.roundCount == maxRoundCount:
+			l.finish(fmt.Errorf("%w: range %s has no new group after %d resets", ErrUnavailable, ranges[0].prefix, l.roundCount))
+		default:
+			l.startRound(l.Network.Resets, ranges)
+		}
+	})
+}
+
+// joinErrors shortens the errors of many ranges, which are mostly alike.
+func joinErrors(errs []error) error {
+	if len(errs) > maxErrorCount {
+		errs = append(errs[:maxErrorCount:maxErrorCount], fmt.Errorf("and %d more ranges", len(errs)-maxErrorCount))
+	}
+	return errors.Join(errs...)
+}
+
+func (l *loader) finish(err error) {
+	slices.SortStableFunc(l.results, func(a, b Result) int { return a.Prefix.Compare(b.Prefix) })
+	l.onDone(l.results, err)
+}
+
+func (l *loader) reportStep(step Step, prefix keyspace.Prefix) {
+	l.progress.Step, l.progress.Prefix = step, prefix
+	l.OnProgress(l.progress)
+}
+
+func (l *loader) reportRetry(step Step, prefix keyspace.Prefix, cause error) {
+	progress := l.progress
+	progress.Step, progress.Prefix, progress.Cause = step, prefix, cause.Error()
+	l.OnProgress(progress)
+}
+
+// retryStep repeats attempt until it succeeds, a later reset has replaced this one, or stepTimeout has passed.
+func (l *loader) retryStep(step Step, prefix keyspace.Prefix, attempt func(onResult func(error)), onDone func(error)) {
+	deadline := l.Env.Now() + stepTimeout
+	var handleResult func(error)
+	handleResult = func(err error) {
+		switch {
+		case err == nil || errors.Is(err, ring.ErrReset) || errors.Is(err, ring.ErrResetConflict):
+			onDone(err)
+		case l.Env.Now() >= deadline:
+			onDone(fmt.Errorf("%w after %s of %s: %w", ErrUnavailable, stepTimeout, step, err))
+		default:
+			l.reportRetry(step, prefix, err)
+			l.Env.After(retryInterval, func() { attempt(handleResult) })
+		}
+	}
+	attempt(handleResult)
+}
+
+// runConcurrently runs task for each of ranges, export.WorkerCount at a time. No task ends from inside its call.
+func runConcurrently(ranges []plannedRange, task func(r plannedRange, onDone func()), onDone func()) {
+	startedCount, finishedCount := 0, 0
+	var startTask func()
+	startTask = func() {
+		startedCount++
+		task(ranges[startedCount-1], func() {
+			finishedCount++
+			if finishedCount == len(ranges) {
+				onDone()
+			} else if startedCount < len(ranges) {
+				startTask()
+			}
+		})
+	}
+	for startedCount < min(len(ranges), export.WorkerCount) {
+		startTask()
+	}
+}

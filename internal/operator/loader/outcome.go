@@ -1,0 +1,135 @@
+package loader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"pollen.example/pollen/internal/format/archive"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+)
+
+// Outcome says what a run has done to a range.
+type Outcome string
+
+// The outcomes.
+const (
+	// OutcomeComplete has every saved write, from a quorum of the sealed members.
+	OutcomeComplete Outcome = "complete"
+	// OutcomeSurvivors has every saved write if the members beyond ring.Config.MinPromises outnumber the colluders.
+	OutcomeSurvivors Outcome = "survivors"
+	// OutcomeRollback has the newest versions that were found, and may lack saved writes.
+	OutcomeRollback Outcome = "rollback"
+	// OutcomeDiscarded has a new era, and only the blobs and revocations that were found.
+	OutcomeDiscarded Outcome = "discarded"
+	// OutcomeNew is the first group of a range.
+	OutcomeNew Outcome = "new"
+	// OutcomeStalled was not reset. It precedes a range that was, and so has no orderer for a recovery.
+	OutcomeStalled Outcome = "stalled"
+)
+
+const membersGoneAdvice = "restart the other members, or pass --members-gone if they will never return"
+
+// level grades the members that supply a range.
+type level uint8
+
+const (
+	levelNone level = iota
+	levelFew
+	levelMinPromises
+	levelQuorum
+)
+
+// supply describes the members of the worst old group of a range.
+type supply struct {
+	level                  level
+	memberCount, groupSize uint8
+}
+
+// gradeGroup returns the supply of memberCount members of config, for a new group of era.
+func gradeGroup(config *ring.Config, memberCount int, era uint16) supply {
+	s := supply{memberCount: uint8(memberCount), groupSize: uint8(config.Size())}
+	switch {
+	case memberCount == 0 || config.Era < era:
+	case memberCount >= config.Quorum():
+		s.level = levelQuorum
+	case memberCount >= config.MinPromises():
+		s.level = levelMinPromises
+	default:
+		s.level = levelFew
+	}
+	return s
+}
+
+func findWorstSupply(supplies ...supply) supply {
+	return slices.MinFunc(supplies, func(a, b supply) int {
+		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.memberCount, b.memberCount))
+	})
+}
+
+func (s supply) String() string {
+	if s.groupSize == 0 {
+		return "no group was found"
+	}
+	return fmt.Sprintf("%d of %d members answer", s.memberCount, s.groupSize)
+}
+
+// chooseOutcome returns the best outcome of r that the request permits with s. A range that the operator has not
+// named loses nothing.
+func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
+	hasRecords := s.level > levelNone || l.isArchived(r)
+	var advice string
+	switch {
+	case l.IsNewRing && s.groupSize == 0:
+		return OutcomeNew, nil
+	case l.IsNewRing:
+		advice = "the network has a ring, so leave out --new-ring"
+	case r.isNewEra:
+		return OutcomeDiscarded, nil
+	case s.level == levelQuorum:
+		return OutcomeComplete, nil
+	case s.level == levelMinPromises && l.MembersGone:
+		return OutcomeSurvivors, nil
+	case s.level == levelMinPromises:
+		advice = membersGoneAdvice
+	case !l.isNamed(r.prefix):
+		advice = "it would lose writes, and is not among the named ranges " + fmt.Sprint(l.Prefixes)
+	case l.MembersGone && l.AcceptRollback && hasRecords:
+		return OutcomeRollback, nil
+	case l.MembersGone && l.DiscardRecords:
+		return OutcomeDiscarded, nil
+	case hasRecords:
+		advice = "restart the members, or pass --members-gone with --accept-rollback (serves the records that were found, " +
+			"which may be outdated) or with --discard-records"
+	default:
+		advice = fmt.Sprintf("restart the members, or pass --members-gone with --accept-rollback and an --archive that has "+
+			"the whole range in era %d, or with --discard-records", r.era)
+		if s.groupSize == 0 {
+			advice = "wait 5 minutes if the supervisor was just restored; otherwise " + advice
+		}
+	}
+	return "", fmt.Errorf("%w for range %s, where %s: %s", ErrNotPermitted, r.prefix, s, advice)
+}
+
+// listArchivedRanges returns the ranges of the archive that overlap prefix, and that anyone has supplied.
+func (l *loader) listArchivedRanges(prefix keyspace.Prefix) []archive.Range {
+	if l.Archive == nil {
+		return nil
+	}
+	return slices.DeleteFunc(
+		l.Archive.ListRanges(prefix),
+		func(archived archive.Range) bool { return !archived.IsSupplied() },
+	)
+}
+
+// isArchived reports whether the archive has all of r in its era.
+func (l *loader) isArchived(r plannedRange) bool {
+	var prefixes []keyspace.Prefix
+	for _, archived := range l.listArchivedRanges(r.prefix) {
+		if archived.Era == r.era {
+			prefixes = append(prefixes, archived.Prefix)
+		}
+	}
+	return r.prefix.IsCoveredBy(prefixes)
+}

@@ -1,0 +1,118 @@
+package loader
+
+import (
+	"cmp"
+	"fmt"
+
+	"pollen.example/pollen/internal/control/reset"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+)
+
+// A range loses records only if its members are silent to the loader and to the supervisor, in an interval in which
+// each of the two reaches witnesses: a majority of a group's worth of randomly drawn peers. So neither a failed link
+// nor a firewall passes for the loss of the members. See journal/reset-faults.md.
+
+// startLastAttempt draws the witnesses first, because a supervisor that can draw them has refilled its registry, and
+// so knows the sealed groups that run.
+func (t *transfer) startLastAttempt() {
+	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
+		t.driver.SampleWitnesses(t.prefix, func(witnesses *ring.Config, err error) {
+			if err != nil {
+				onResult(err)
+				return
+			}
+			t.witnesses = witnesses
+			t.fetchSealedProofs(t.prefix, onResult)
+		})
+	}, func(err error) {
+		if err != nil {
+			t.finishWithError(err)
+			return
+		}
+		t.sealSources(true)
+	})
+}
+
+// confirmSilence runs onConfirmed if the members that the last attempt has missed are gone. Otherwise it repeats that
+// attempt, for up to stepTimeout.
+func (t *transfer) confirmSilence(onConfirmed func()) {
+	t.reportStep(StepProbe, t.prefix)
+	groups := t.sources.Groups
+	if len(groups) == 0 {
+		groups = []reset.Source{{}}
+	}
+	t.probeSources(groups, func(err error) {
+		if t.probeDeadline == 0 {
+			t.probeDeadline = t.Env.Now() + stepTimeout
+		}
+		switch {
+		case err == nil:
+			onConfirmed()
+		case t.Env.Now() >= t.probeDeadline:
+			t.finishWithError(fmt.Errorf("%w: range %s keeps its records: %w; %s", ErrUnavailable, t.prefix, err, sealedNote))
+		default:
+			t.reportRetry(StepProbe, t.prefix, err)
+			t.waitForMembers()
+		}
+	})
+}
+
+// probeSources passes the first failed check to onDone. The Config of a source is nil if no group was found.
+func (t *transfer) probeSources(groups []reset.Source, onDone func(error)) {
+	if len(groups) == 0 {
+		onDone(nil)
+		return
+	}
+	source := groups[0]
+	t.driver.ProbeFromSupervisor(t.witnesses, source.Config, func(supervisorResult message.ResetProbeResult, err error) {
+		if err != nil {
+			onDone(err)
+			return
+		}
+		reset.Probe(t.Node.Transport, t.witnesses, source.Config, func(result message.ResetProbeResult) {
+			err := cmp.Or(t.checkProbe("command", source, result), t.checkProbe("supervisor", source, supervisorResult))
+			if err != nil {
+				onDone(err)
+				return
+			}
+			t.probeSources(groups[1:], onDone)
+		})
+	})
+}
+
+// checkProbe returns an error if prober reaches too few witnesses, or members of source that the loader has not read.
+func (t *transfer) checkProbe(prober string, source reset.Source, result message.ResetProbeResult) error {
+	expectedCount := t.findGroupSize(source.Config)/2 + 1
+	if result.Witnesses.Count() < expectedCount {
+		return fmt.Errorf("the %s reaches %d sampled peers, expected %d: repair its connection, or start more peers",
+			prober, result.Witnesses.Count(), expectedCount)
+	}
+	if source.Config == nil {
+		return nil
+	}
+	config, suppliers := source.Config, t.suppliers[source.Config.Ref]
+	missedCount := ((result.Members | source.Sealed) &^ source.Declined &^ suppliers).Count()
+	// Colluders may answer a ping and supply nothing. So a few members, or too few to prevent the loss, get only one
+	// more attempt. A majority that runs always exceeds both limits.
+	canPreventLoss := missedCount > config.Majority()-config.MinPromises() &&
+		missedCount+suppliers.Count() >= config.MinPromises()
+	if canPreventLoss || missedCount > 0 && t.probeDeadline == 0 {
+		return fmt.Errorf("the %s reaches %d members of %s that have not supplied their records: "+
+			"run the command where it reaches them, or stop them", prober, missedCount, config.Ref)
+	}
+	return nil
+}
+
+// findGroupSize returns the size of the lost group, or of the witnesses if they are more. The witnesses alone do not
+// suffice: in a ring of one group, they may be the only peer on the supervisor's side of a failed link.
+func (t *transfer) findGroupSize(config *ring.Config) int {
+	lostSize := 0
+	for _, archived := range t.listArchivedRanges(t.prefix) {
+		lostSize = max(lostSize, int(archived.GroupSize))
+	}
+	if config != nil {
+		lostSize = config.Size()
+	}
+	return max(t.witnesses.Size(), cmp.Or(lostSize, min(t.Network.GenesisPeers, t.Network.GroupSize)))
+}

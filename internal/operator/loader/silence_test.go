@@ -1,0 +1,132 @@
+package loader_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/operator/loader"
+	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+var discardRequest = loader.Request{Prefixes: wholeRing, MembersGone: true, DiscardRecords: true}
+
+// cutUplink separates peers from the loader, the supervisor and all other peers.
+func (o *operator) cutUplink(peers []*cluster.Peer) {
+	isRemote := cluster.CollectAddresses(peers)
+	o.DropPackets(func(from, to netip.AddrPort) bool { return isRemote[from] != isRemote[to] })
+}
+
+// blockLoader separates peers from the loader alone. A relay forwards at the arrival of a datagram, so the time identifies its copy.
+func (o *operator) blockLoader(peers []*cluster.Peer) {
+	isBlocked, address := cluster.CollectAddresses(peers), o.MakeAddress(o.hostIndex)
+	type arrival struct {
+		relay netip.AddrPort
+		at    time.Duration
+	}
+	isFromLoader := map[arrival]bool{}
+	o.DropPackets(func(from, to netip.AddrPort) bool {
+		if from == address {
+			isFromLoader[arrival{to, o.Now() + virtual.DefaultDelay}] = true
+		}
+		return (from == address || isFromLoader[arrival{from, o.Now()}]) && isBlocked[to] || to == address && isBlocked[from]
+	})
+}
+
+func (o *operator) scheduleEndOfOutage() {
+	o.SupervisorHost.After(3*o.Parameters.Timing.GetFenceWait(), o.EndPartition)
+}
+
+func TestOutageDuringARerunWithASavedDraftDiscardsNoRecord(t *testing.T) {
+	o := startOperator(t, 24, 0, shortenHeartbeat)
+	o.killReset(discardRequest, string(loader.StepLoad), 0)
+	o.cutUplink(o.Peers)
+	o.scheduleEndOfOutage()
+	o.requireReset(discardRequest, loader.OutcomeComplete)
+	o.RequireAllSaved()
+}
+
+func TestFirewallOfTheLoaderLosesNoRecord(t *testing.T) {
+	slowtest.Skip(t)
+	for name, test := range map[string]struct {
+		listBlocked func(*operator) []*cluster.Peer
+		advice      string
+	}{
+		"all peers":    {func(o *operator) []*cluster.Peer { return o.Peers }, "the command reaches 0 sampled peers, expected 6"},
+		"all members":  {func(o *operator) []*cluster.Peer { return o.listMembers(0) }, "the supervisor reaches 10 members"},
+		"most members": {func(o *operator) []*cluster.Peer { return o.listMembers(0)[3:] }, "the supervisor reaches 7 members"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := startOperator(t, 60, 0, shortenHeartbeat)
+			request := discardRequest
+			request.Archive, request.AcceptRollback = o.exportNetwork(), name == "all members"
+			o.WriteAll()
+			o.blockLoader(test.listBlocked(o))
+			err := o.runReset(request)
+			require.ErrorIs(t, err, loader.ErrUnavailable)
+			require.ErrorContains(t, err, test.advice)
+			o.EndPartition()
+			o.requireReset(request, loader.OutcomeComplete)
+			o.RequireAllSaved()
+		})
+	}
+}
+
+// One member of the only group runs beside the supervisor and the command, and would be the whole new group.
+func TestOutageOfAClosedNetworkDiscardsNoRecord(t *testing.T) {
+	o := startOperator(t, groupSize, 0, shortenHeartbeat)
+	o.cutUplink(o.Peers[1:])
+	o.scheduleEndOfOutage()
+	o.requireReset(discardRequest, loader.OutcomeComplete)
+	o.RequireAllSaved()
+}
+
+func TestClosedNetworkDiscardsOnceAMajorityOfItsSizeRuns(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, groupSize, 0, shortenHeartbeat)
+	cluster.CrashPeers(o.Peers[1:])
+	o.AddPeers(groupSize/2 - 1)
+	require.ErrorContains(t, o.runReset(discardRequest), "reaches 5 sampled peers, expected 6")
+	o.AddPeers(1)
+	o.requireReset(discardRequest, loader.OutcomeDiscarded)
+	o.WriteAll()
+}
+
+// The uplink works whenever the supervisor samples, and fails again at the step.
+func TestIntermittentUplinkDiscardsNoRecord(t *testing.T) {
+	slowtest.Skip(t)
+	for _, step := range []loader.Step{loader.StepSeal, loader.StepExport} {
+		t.Run(string(step), func(t *testing.T) {
+			o := startOperator(t, 24, 0, shortenHeartbeat)
+			o.onEvent = func(event string) {
+				switch event {
+				case string(step):
+					o.cutUplink(o.Peers)
+				case string(loader.StepWait):
+					o.EndPartition()
+				}
+			}
+			o.SupervisorHost.After(5*time.Minute, func() {
+				o.onEvent = nil
+				o.EndPartition()
+			})
+			o.requireReset(discardRequest, loader.OutcomeComplete)
+			o.RequireAllSaved()
+		})
+	}
+}
+
+// Colluders may answer the supervisor and ignore the loader. A reset tolerates 2 of them in a group of 10.
+func TestFewMembersThatIgnoreTheLoaderBlockNoRollback(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 40, 0, shortenHeartbeat)
+	members := o.listMembers(0)
+	cluster.CrashPeers(members[5:])
+	o.blockLoader(members[:2])
+	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true}, loader.OutcomeRollback)
+	o.RequireAllSaved()
+}

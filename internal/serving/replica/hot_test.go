@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+// stubTransport has a fixed queue delay, and counts one-way messages.
+type stubTransport struct {
+	rpc.Transport
+	queueDelay time.Duration
+	sendCount  int
+}
+
+func (*stubTransport) GetLoadDelay() time.Duration { return 0 }
+
+func (s *stubTransport) GetQueueDelay() time.Duration { return s.queueDelay }
+
+func (s *stubTransport) Send(ring.Contact, message.Message) { s.sendCount++ }
+
+func buildEmptyHint(_ keyspace.Key, tier message.Tier, _ int) *message.KeyHot {
+	return &message.KeyHot{Tier: tier}
+}
+
+func newHotFixture(t *testing.T) (*fixture, *stubTransport) {
+	f := newFixture(t)
+	stub := &stubTransport{Transport: f.voter.transport}
+	f.voter.transport = stub
+	f.voter.ServeHotKeys(&f.mux, identity.NewKey(identity.Seed{}), buildEmptyHint)
+	return f, stub
+}
+
+func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
+	f, _ := newHotFixture(t)
+	hot, cold := &message.Read{}, &message.Read{Key: keyspace.Key{31: 1}}
+	var voteCount int
+	hintCounts := map[message.Tier]int{}
+	for range 1000 {
+		for _, reply := range *f.send(hot) {
+			if hint, isHint := reply.(*message.KeyHot); isHint {
+				hintCounts[hint.Tier]++
+			} else {
+				voteCount++
+			}
+		}
+	}
+	require.Equal(t, hotReadRate.Burst+1+int(maxVoteBacklog/hotUploadRate.ComputeCost(voteSize)), voteCount)
+	rootCount := tierRates[message.TierLeaf].Burst
+	require.Equal(t, map[message.Tier]int{message.TierRoot: rootCount, message.TierLeaf: hintRate.Burst - rootCount}, hintCounts)
+	require.Equal(t, message.VoteVersion, f.getVote(cold).Status)
+	f.RunFor(ratelimit.DetectionDuration)
+	require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
+}
+
+func TestClockQueryIsNotShedWithAHotKey(t *testing.T) {
+	f, _ := newHotFixture(t)
+	for range 1000 {
+		f.send(&message.Read{})
+	}
+	require.Empty(t, *f.send(&message.Read{Key: keyspace.Key{0: 1}}), "a key with the same last byte is served")
+	replies := *f.send(&message.Read{Key: keyspace.Key{0: 1}, Deadline: 1})
+	require.Len(t, replies, 1, "the clock query has no reply")
+	require.IsType(t, &message.VoteReply{}, replies[0])
+}
+
+func TestHintsNameTheFirstTierThatCanServeTheRate(t *testing.T) {
+	for rate, expected := range map[int]message.Tier{25: message.TierRoot, 200: message.TierInnerLeaf, 1000: message.TierLeaf} {
+		var meter readMeter
+		var tier message.Tier
+		for index := range 2 * rate {
+			tier = meter.chooseTier(1, time.Duration(index)*time.Second/time.Duration(rate))
+		}
+		require.Equal(t, expected, tier, "%d shed reads a second", rate)
+	}
+}
+
+func TestOnlyCongestedMemberShedsFallback(t *testing.T) {
+	f, stub := newHotFixture(t)
+	fallback := &message.Read{IsFallback: true}
+	for range 1000 {
+		require.Equal(t, message.VoteVersion, f.getVote(fallback).Status)
+	}
+	stub.queueDelay = time.Second
+	require.IsType(t, &message.KeyHot{}, (*f.send(fallback))[0])
+	require.Equal(t, message.VoteVersion, f.getVote(&message.Read{Key: keyspace.Key{31: 1}}).Status)
+}
+
+func TestMappingsToAggregatorsAreBoundedAndPublic(t *testing.T) {
+	f, stub := newHotFixture(t)
+	for slot := range f.membership.Config.Members {
+		f.membership.Config.Members[slot].Address = netip.MustParseAddrPort("192.0.2.1:1")
+	}
+	for _, address := range []string{"127.0.0.1:1", "10.0.0.1:1", "224.0.0.1:1"} {
+		require.Len(t, *f.send(&message.SignRequest{Address: netip.MustParseAddrPort(address)}), 1)
+	}
+	require.Zero(t, stub.sendCount)
+	for range 1000 {
+		f.send(&message.SignRequest{Address: netip.MustParseAddrPort("192.0.2.2:1")})
+	}
+	require.Equal(t, mappingRate.Burst, stub.sendCount)
+}

@@ -1,0 +1,187 @@
+package rounds
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// readCost is about the upload that a round of its own takes, and keyCost what each key adds to it, in bytes.
+	readCost, keyCost = 6000, 500
+	// maxReplyValues limits the values in one ReadAck, in bytes.
+	maxReplyValues = 32 << 10
+	// maxClients limits the requests that wait for one read. A client sends one, but anyone can replay it.
+	maxClients = 3
+)
+
+func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
+	config := s.voter.SelectConfig(m.Keys[0], m.Ref)
+	if config == nil {
+		request.Reply(&message.ReadAck{})
+		return
+	}
+	s.announceCongestion(config)
+	if len(m.Entries) > 1 && !request.IsLocal && s.isDispensable(config) {
+		// The client replaces a silent entry before any reply would reach it.
+		return
+	}
+	id := m.ComputeID()
+	known := s.reads[id]
+	if known == nil && s.voter.ShedSharedRead(request, m) {
+		return
+	}
+	work := overload.Work{Class: overload.ClassRead, Bytes: readCost + keyCost*len(m.Keys), Level: m.ShedLevel}
+	if known != nil && len(known.clients) > 0 {
+		// The client asks for the records of a read that has been admitted.
+		work.Bytes, work.Level = keyCost*len(m.Keys), 0
+	}
+	if !request.Admit(work) {
+		request.Reply(&message.Busy{})
+		return
+	}
+	read := s.openRead(request, id, &m.ReadSubject, config)
+	votes := s.castVotes(&m.ReadSubject, m.Ref)
+	switch {
+	case m.NeedsNoQuorum && !slices.ContainsFunc(votes, func(vote message.Vote) bool { return vote.Version.Sequence == 0 }):
+	case read.result != nil:
+		request.Reply(read.result)
+	default:
+		if len(read.clients) < maxClients && !slices.ContainsFunc(read.clients, func(other *rpc.Request) bool { return isSameClient(other, request) }) {
+			read.clients = append(read.clients, request)
+		}
+		s.startRead(read, m)
+	}
+	ack := &message.ReadAck{IsMember: true, Ref: config.Ref, RoundMillis: uint16(min(s.load.roundTime, message.MaxRoundTime).Milliseconds())}
+	if read.isPooled {
+		ack.HoldMillis = uint16(s.computeHoldLimit().Milliseconds())
+	}
+	for index, vote := range votes {
+		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
+	}
+	if m.NeedsValues {
+		ack.Records = s.loadRecords(m)
+	}
+	request.Reply(ack)
+}
+
+func isSameClient(a, b *rpc.Request) bool { return a.From == b.From && a.Address == b.Address }
+
+// loadRecords returns the ReadAck.Records for m.
+func (s *Server) loadRecords(m *message.SharedRead) (records []*record.Record) {
+	byteCount := 0
+	for index := 0; index < len(m.Known) && byteCount < maxReplyValues; index++ {
+		read := m.BuildRead(m.Keys[index], m.Ref)
+		read.NeedsValue, read.Known = true, m.Known[index]
+		_, stored := s.voter.VoteOnRead(read)
+		if records = append(records, stored); stored != nil {
+			byteCount += len(stored.Value)
+		}
+	}
+	return records
+}
+
+// startRead finds a leader for read, unless it has one.
+func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
+	if read.isLed || read.relay != nil {
+		return
+	}
+	if len(m.Entries) == 0 && !s.isDispensable(read.config) || m.VoteCount > 0 {
+		if m.Ref == read.config.Ref {
+			read.voteCount, read.skipped = int(m.VoteCount), m.Skipped
+		}
+		s.leadRead(read, 0)
+		return
+	}
+	if len(m.Entries) > 1 {
+		s.countReads(&s.load.entryDemand, read.config, 1)
+	}
+	for _, id := range m.Entries {
+		slot := slices.IndexFunc(read.config.Members, func(member ring.Member) bool { return message.ShortenID(member.ID) == id })
+		if slot >= 0 {
+			read.entries = append(read.entries, slot)
+		}
+	}
+	s.routeRead(read)
+}
+
+// routeRead passes read to the most trusted of its entries if that has the capacity, and else pools it.
+func (s *Server) routeRead(read *servedRead) {
+	levels := s.rateCandidates(read.config)
+	compareTrust := func(a, b int) int { return cmp.Compare(levels[a], levels[b]) }
+	if !read.isPooled && len(read.entries) > 0 && !s.shouldPool(read) {
+		nearest := slices.MinFunc(read.entries, compareTrust)
+		if levels[nearest] < congested && s.offerRead(read, nearest) {
+			return
+		}
+	}
+	read.isPooled = true
+	if s.countBetterEntries(read, &levels) >= message.MaxPooledEntries {
+		return
+	}
+	candidates := listPoolCandidates(read.config)
+	slices.SortStableFunc(candidates, compareTrust)
+	for _, slot := range candidates {
+		if levels[slot] <= max(accusedOnce, levels[candidates[0]]) && s.offerRead(read, slot) {
+			return
+		}
+	}
+	// The admission of the read has shown that the local queues are short enough.
+	s.leadRead(read, s.computeHold())
+}
+
+// countBetterEntries returns the number of entries of read that precede the local peer. Congested and suspected ones come last.
+func (s *Server) countBetterEntries(read *servedRead, levels *[ring.MaxGroupSize]distrust) int {
+	entries := slices.Clone(read.entries)
+	slices.SortStableFunc(entries, func(a, b int) int { return cmp.Compare(max(levels[a], accusedOnce), max(levels[b], accusedOnce)) })
+	return slices.Index(entries, read.config.FindSlot(s.transport.Self()))
+}
+
+// listPoolCandidates returns the monitors in an order that survives a change of the others. It depends on the range, so
+// nobody can choose an identity that comes first.
+func listPoolCandidates(config *ring.Config) []int {
+	var ranks [ring.MaxGroupSize]uint64
+	slots := slices.Collect(config.Monitors().All())
+	for _, slot := range slots {
+		ranks[slot] = rand.NewPCG(binary.LittleEndian.Uint64(config.Members[slot].ID[:]), config.Prefix.Bits).Uint64() >> 1
+		if !config.Members[slot].IsReachable() {
+			ranks[slot] |= 1 << 63
+		}
+	}
+	slices.SortFunc(slots, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return slots
+}
+
+// offerRead makes the member in slot the leader of read unless it lacks the capacity, and reports whether it has.
+func (s *Server) offerRead(read *servedRead, slot int) bool {
+	id := read.config.Members[slot].ID
+	switch {
+	case id == s.transport.Self():
+		if !s.acceptsRead(read.id, read.isPooled) {
+			return false
+		}
+		s.leadRead(read, s.selectHold(read.isPooled))
+	case read.declined.Has(slot) || !s.mayAccept(read, id):
+		return false
+	default:
+		s.relayRead(read, slot)
+	}
+	return true
+}
+
+// deliverResult sends result to the clients of read. Only the first complete result ends the read.
+func (s *Server) deliverResult(read *servedRead, result *message.ReadResult, isFinal bool) {
+	for _, client := range read.clients {
+		client.Reply(result)
+	}
+	if isFinal && read.result == nil {
+		read.result, read.clients = result, nil
+	}
+}

@@ -1,0 +1,368 @@
+package rounds
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/voteauth"
+	"pollen.example/pollen/internal/network/fanout"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// roundTimeout is how long a round accepts replies.
+	roundTimeout = 3 * time.Second
+	// A round asks spareCount reliable members beyond its need, and asks more when fewer than minSpareCount are left.
+	spareCount, minSpareCount = 3, 1
+	// maxProbes limits the measured members that a round asks without counting on their votes.
+	maxProbes = 3
+)
+
+// round collects the votes on some reads of one configuration.
+type round struct {
+	server *Server
+	config *ring.Config
+	reads  []*servedRead
+	// results holds the votes so far on each read, without a proof.
+	results []message.ReadResult
+	// usefulByRead holds the voters that each read can count, and open the indexes of the reads that have too few.
+	usefulByRead []ring.Slots
+	open         []int
+	proofs       *voteauth.Round
+	// items are those of a member that agrees with the leader.
+	items []voteauth.Item
+	// request has abbreviated keys, and wholeRequest has none.
+	request, wholeRequest *message.Round
+	keyHash               [4]byte
+	// voteCount is the number of useful votes that each read needs.
+	voteCount int
+	startedAt time.Duration
+	hedger    *fanout.Hedger
+
+	voters [ring.MaxGroupSize]*voterState
+	// candidates have not been asked, the best first.
+	candidates []int
+	// waits holds the latest wait for each member.
+	waits [ring.MaxGroupSize]*fanout.Request
+	// counted holds the asked members on whose votes the round counts, and useful the voters of the open read that has the fewest.
+	asked, counted, repeated, answered, useful ring.Slots
+	reports                                    []uint8
+	lateCount, openCallCount                   int
+	// hasReported is set once the reads have got a result without a quorum.
+	hasReported bool
+}
+
+func (s *Server) startRound(reads []*servedRead) {
+	config := reads[0].config
+	r := &round{
+		server: s, config: config, reads: reads, proofs: voteauth.NewRound(s.networkID), startedAt: s.env.Now(),
+		voteCount: min(cmp.Or(reads[0].voteCount, config.Quorum()), config.Quorum()),
+	}
+	r.hedger = fanout.NewHedger(s.env, s.transport, r.advance)
+	r.buildRequests()
+	s.countReads(&s.load.roundDemand, config, len(reads))
+	self := config.FindSlot(s.transport.Self())
+	if self >= 0 && !reads[0].skipped.Has(self) {
+		r.addVotes(self, &message.RoundReply{UtilizationPercent: uint8(100 * s.getOwnUtilization()), Authenticator: s.signer.Authenticate(r.items)})
+	}
+	var excluded []int
+	for slot := range (config.AllSlots() &^ r.answered &^ reads[0].skipped).All() {
+		r.voters[slot] = &s.openPeer(config.Members[slot].ID).asVoter
+		if r.startedAt < r.voters[slot].excludedUntil {
+			excluded = append(excluded, slot)
+		} else {
+			r.candidates = append(r.candidates, slot)
+		}
+	}
+	slices.SortStableFunc(r.candidates, func(a, b int) int { return cmp.Compare(r.voters[a].computeCost(), r.voters[b].computeCost()) })
+	r.askFirstMembers()
+	// A collision of checksums can make an honest tag invalid, so the excluded members remain the last resort.
+	r.candidates = append(r.candidates, excluded...)
+	r.advance()
+}
+
+// buildRequests casts the local votes, which are the base of all others.
+func (r *round) buildRequests() {
+	s := r.server
+	r.wholeRequest = &message.Round{Ref: r.config.Ref}
+	binary.LittleEndian.PutUint16(r.wholeRequest.Salt[:], uint16(s.env.Random().Uint32()))
+	var abbreviated []message.RoundRead
+	var subjects []message.ReadSubject
+	r.usefulByRead = make([]ring.Slots, len(r.reads))
+	for readIndex, read := range r.reads {
+		r.open = append(r.open, readIndex)
+		votes := s.castVotes(&read.ReadSubject, r.config.Ref)
+		r.results, r.items = append(r.results, message.ReadResult{Ref: r.config.Ref, Base: votes}), append(r.items, read.BuildItem(votes))
+		subjects = append(subjects, read.ReadSubject)
+		whole := message.RoundRead{Challenge: read.Challenge, ReadTerms: read.ReadTerms}
+		short := whole
+		for index, key := range read.Keys {
+			named := message.RoundKey{Key: key, Checksum: r.wholeRequest.ComputeChecksum(key, &votes[index])}
+			whole.Keys = append(whole.Keys, named)
+			named.IsAbbreviated = s.canAbbreviate(key)
+			short.Keys = append(short.Keys, named)
+		}
+		r.wholeRequest.Reads, abbreviated = append(r.wholeRequest.Reads, whole), append(abbreviated, short)
+	}
+	r.request, r.keyHash = new(*r.wholeRequest), r.wholeRequest.HashKeys(subjects)
+	r.request.Reads = abbreviated
+}
+
+// askFirstMembers asks the fastest reliable members, all unmeasured ones, and a few whose probe is due.
+func (r *round) askFirstMembers() {
+	var chosen, probed []int
+	probeCount, now := 0, r.server.env.Now()
+	r.candidates = slices.DeleteFunc(r.candidates, func(slot int) bool {
+		voter := r.voters[slot]
+		isNew := voter.replyTime == 0 && voter.failureScore == 0
+		switch {
+		case r.answered.Count()+len(chosen) < r.voteCount+spareCount && (voter.isReliable() || isNew):
+			chosen = append(chosen, slot)
+		case now >= voter.probeAt && (isNew || probeCount < maxProbes):
+			probed = append(probed, slot)
+			if !isNew {
+				probeCount++
+			}
+		default:
+			return false
+		}
+		return true
+	})
+	// The slowest members get the first datagrams.
+	for _, slot := range slices.Backward(chosen) {
+		r.askMember(slot, r.request, true)
+	}
+	for _, slot := range probed {
+		r.askMember(slot, r.request, r.voters[slot].failureScore <= maxReliableScore)
+	}
+}
+
+func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
+	s, voter := r.server, r.voters[slot]
+	sentAt := s.env.Now() + s.transport.GetQueueDelay()
+	voter.noteQuery(sentAt)
+	if r.asked = r.asked.With(slot); isCounted {
+		r.counted = r.counted.With(slot)
+	}
+	wait := r.hedger.Add(voter.estimateTimeout() + 2*s.transport.GetQueueDelay())
+	r.waits[slot] = wait
+	r.openCallCount++
+	options := rpc.CallOptions{Timeout: roundTimeout, Once: true, OnBehalfOf: r.reads[0].cause}
+	rpc.Call(s.transport, r.config.Contact(slot), request, options, func(reply *message.RoundReply, err error) {
+		r.openCallCount--
+		if err == nil && !wait.IsPending() {
+			r.lateCount++
+		}
+		wait.End()
+		switch {
+		case err != nil || r.answered.Has(slot):
+		case !reply.NeedsKeys && (len(reply.Deltas) == 0 || reply.KeyHash == r.keyHash):
+			voter.addReplyTime(s.env.Now() - sentAt)
+			r.addVotes(slot, reply)
+		case request == r.request && len(r.open) > 0:
+			r.askMember(slot, r.wholeRequest, isCounted)
+		case request == r.request:
+			// The member lacks a record, which is no failure.
+			r.asked = r.asked.Without(slot)
+		}
+		r.advance()
+	})
+}
+
+// addVotes records the reply of slot in each result.
+func (r *round) addVotes(slot int, reply *message.RoundReply) {
+	r.answered, r.reports = r.answered.With(slot), append(r.reports, reply.UtilizationPercent)
+	items := r.items
+	if len(reply.Deltas) > 0 {
+		items = slices.Clone(items)
+	}
+	for index := range r.results {
+		var delta message.VoteDelta
+		result := &r.results[index]
+		if index < len(reply.Deltas) {
+			delta = reply.Deltas[index]
+			items[index] = r.reads[index].BuildItem(delta.ListVotes(result.Base))
+		}
+		setIndex := slices.IndexFunc(result.Sets, func(set message.VoterSet) bool {
+			return set.Differing == delta.Differing && slices.Equal(set.Votes, delta.Votes)
+		})
+		if setIndex < 0 {
+			setIndex, result.Sets = len(result.Sets), append(result.Sets, message.VoterSet{VoteDelta: delta})
+		}
+		result.Sets[setIndex].Voters = result.Sets[setIndex].Voters.With(slot)
+	}
+	r.proofs.Add(slot, r.config.Members[slot].ID, items, reply.Authenticator)
+	r.updateUseful()
+}
+
+func (r *round) updateUseful() {
+	for index, read := range r.reads {
+		result := &r.results[index]
+		isUnanimous := len(result.Sets) == 1 && result.Sets[0].Differing == 0 && len(result.Base) == 1
+		if isUnanimous && result.Base[0].Status == message.VoteVersion && !result.Base[0].IsPartial {
+			r.usefulByRead[index] = result.Sets[0].Voters
+		} else {
+			r.usefulByRead[index] = listUseful(read, result, result.Base)
+		}
+	}
+	r.useful = r.answered
+	for _, index := range r.open {
+		if r.usefulByRead[index].Count() < r.useful.Count() {
+			r.useful = r.usefulByRead[index]
+		}
+	}
+}
+
+// discardInvalid removes the votes whose authenticators the leader can tell to be invalid.
+func (r *round) discardInvalid() {
+	invalid := r.proofs.Check()
+	if invalid == 0 {
+		return
+	}
+	for _, result := range r.results {
+		for index := range result.Sets {
+			result.Sets[index].Voters &^= invalid
+		}
+	}
+	r.updateUseful()
+}
+
+// advance publishes each result that has enough votes, and asks further members if too few replies are pending for the others.
+func (r *round) advance() {
+	isComplete := func(index int) bool { return r.usefulByRead[index].Count() >= r.voteCount }
+	if slices.ContainsFunc(r.open, isComplete) {
+		r.discardInvalid()
+		r.finishReads(slices.DeleteFunc(slices.Clone(r.open), func(index int) bool { return !isComplete(index) }), true)
+	}
+	if len(r.open) > 0 {
+		r.askFurtherMembers()
+		if r.openCallCount == 0 {
+			r.finishReads(slices.Clone(r.open), false)
+		} else if !r.hasReported && r.hedger.CountPending() == 0 && !r.isQueueing() {
+			// The client can combine these votes with those of another leader.
+			r.publishResults(r.open, false)
+		}
+	}
+	if r.openCallCount == 0 {
+		r.rateMembers()
+	}
+}
+
+// listPending returns the members on which the round counts, and whose replies are not overdue.
+func (r *round) listPending() (pending ring.Slots) {
+	for slot := range (r.counted &^ r.answered).All() {
+		if r.waits[slot].IsPending() {
+			pending = pending.With(slot)
+		}
+	}
+	return pending
+}
+
+// isQueueing reports whether most replies are overdue or were late. The cause is then a queue, which more queries would prolong.
+func (r *round) isQueueing() bool {
+	overdueCount := (r.counted &^ r.answered &^ r.listPending()).Count()
+	return overdueCount > max(r.config.FaultLimit(), 2*r.answered.Count()) || overdueCount > 0 && 2*r.lateCount > r.answered.Count()
+}
+
+// askFurtherMembers replaces each missing vote by the member that is likely to answer first. That may be an overdue one.
+func (r *round) askFurtherMembers() {
+	missingCount := r.voteCount + minSpareCount - r.useful.Count() - r.listPending().Count()
+	if missingCount <= 0 || r.isQueueing() {
+		return
+	}
+	// Lost datagrams would hardly explain so many, so the members are probably dead, and so may their replacements be.
+	isOutage := (r.counted &^ r.answered &^ r.listPending()).Count() > max(r.config.FaultLimit()/2, spareCount)
+	if isOutage {
+		missingCount = len(r.candidates)
+	}
+	for missingCount > 0 {
+		slot := r.findOverdue()
+		switch {
+		case slot >= 0 && !isOutage && (len(r.candidates) == 0 || 2*r.voters[slot].replyTime < r.voters[r.candidates[0]].computeCost()):
+			r.repeated = r.repeated.With(slot)
+		case len(r.candidates) > 0:
+			slot, r.candidates = r.candidates[0], r.candidates[1:]
+		default:
+			return
+		}
+		isCounted := r.voters[slot].failureScore <= maxReliableScore
+		if r.askMember(slot, r.request, isCounted); isCounted {
+			missingCount--
+		}
+	}
+}
+
+// findOverdue returns the fastest reliable member that was asked once and is overdue, or -1.
+func (r *round) findOverdue() int {
+	fastest := -1
+	for slot := range (r.asked &^ r.answered &^ r.repeated).All() {
+		voter := r.voters[slot]
+		if !r.waits[slot].IsPending() && voter.isReliable() && (fastest < 0 || voter.replyTime < r.voters[fastest].replyTime) {
+			fastest = slot
+		}
+	}
+	return fastest
+}
+
+// finishReads ends the open reads with indexes.
+func (r *round) finishReads(indexes []int, isComplete bool) {
+	s, duration, isFirst := r.server, r.server.env.Now()-r.startedAt, len(r.open) == len(r.reads)
+	if len(indexes) == 0 {
+		return
+	}
+	if isComplete || !r.hasReported {
+		r.publishResults(indexes, isComplete)
+	}
+	if r.open = slices.DeleteFunc(r.open, func(index int) bool { return slices.Contains(indexes, index) }); len(r.open) == 0 {
+		r.hedger.Stop()
+	}
+	r.updateUseful()
+	if isFirst && len(r.reports) >= r.config.Majority() {
+		s.addReports(r.reports)
+	}
+	if isFirst && isComplete && r.reads[0].voteCount == 0 {
+		average := cmp.Or(s.load.roundTime, duration)
+		s.load.roundTime = average + (duration-average)/4
+	}
+	for _, index := range indexes {
+		if relay := r.reads[index].relay; relay != nil {
+			s.judgeLeader(relay, duration, isComplete)
+		}
+	}
+}
+
+// publishResults sends the votes so far on the reads with indexes.
+func (r *round) publishResults(indexes []int, isComplete bool) {
+	r.discardInvalid()
+	if r.hasReported = r.hasReported || !isComplete; !isComplete && len(indexes) == len(r.reads) && r.reads[0].voteCount == 0 {
+		r.server.load.failedAt = r.server.env.Now()
+	}
+	var reads []*servedRead
+	var results []*message.ReadResult
+	for _, index := range indexes {
+		result := r.results[index]
+		result.Sets = slices.DeleteFunc(slices.Clone(result.Sets), func(set message.VoterSet) bool { return set.Voters == 0 })
+		result.Proof = r.proofs.Prove(index, r.answered)
+		reads, results = append(reads, r.reads[index]), append(results, &result)
+	}
+	r.server.publishResults(reads, results, isComplete || r.openCallCount == 0)
+}
+
+// rateMembers counts silence, and votes that no read could use, as failures. If most members have failed, the leader is the likely cause.
+func (r *round) rateMembers() {
+	r.discardInvalid()
+	var useful ring.Slots
+	for _, voters := range r.usefulByRead {
+		useful |= voters
+	}
+	isLeaderAtFault := (r.counted &^ useful).Count() > max(r.config.FaultLimit(), useful.Count())
+	for slot := range r.asked.All() {
+		if useful.Has(slot) || !isLeaderAtFault {
+			r.voters[slot].addOutcome(useful.Has(slot), r.startedAt, r.server.env.Now())
+		}
+	}
+}

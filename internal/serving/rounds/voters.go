@@ -1,0 +1,77 @@
+package rounds
+
+import (
+	"cmp"
+	"time"
+
+	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// A failure adds failureWeight to the failureScore of a member, and a useful vote subtracts 1. So one lost datagram leaves
+	// a member reliable, and one that fails in a third of the rounds does not become so again.
+	failureWeight, maxReliableScore, maxFailureScore = 3, 4, 24
+	// An unreliable member is probed after a delay between these, which doubles with its failures.
+	minProbeDelay, maxProbeDelay = 500 * time.Millisecond, 30 * time.Second
+	// refreshInterval is the time after which a round asks a slow member again, to keep its reply time measured.
+	refreshInterval = 2 * time.Minute
+)
+
+// voterState is what a leader has observed of one member.
+type voterState struct {
+	// replyTime is a moving average, or zero.
+	replyTime    time.Duration
+	failureScore int
+	// probeAt is when a round asks the member even if it does not need its vote. failedAt is the time of the latest failure.
+	probeAt, failedAt time.Duration
+	// excludedUntil follows an invalid tag, which a leader cannot detect during a round.
+	excludedUntil time.Duration
+}
+
+func (v *voterState) isReliable() bool { return v.replyTime != 0 && v.failureScore <= maxReliableScore }
+
+// computeCost ranks the reliable members by their speed, and all others behind them.
+func (v *voterState) computeCost() time.Duration {
+	if v.isReliable() {
+		return v.replyTime
+	}
+	return roundTimeout*time.Duration(1+v.failureScore/failureWeight) + v.replyTime
+}
+
+func (v *voterState) estimateTimeout() time.Duration {
+	return rpc.AddTimeoutMargin(min(cmp.Or(v.replyTime, 2*rpc.AssumedRTT), roundTimeout/3))
+}
+
+// addReplyTime follows a faster reply more closely than a slower one, which a single queue can cause.
+func (v *voterState) addReplyTime(sample time.Duration) {
+	switch sample = max(sample, time.Microsecond); {
+	case v.replyTime == 0:
+		v.replyTime = sample
+	case sample < v.replyTime:
+		v.replyTime += (sample - v.replyTime) / 2
+	default:
+		v.replyTime += (sample - v.replyTime) / 4
+	}
+}
+
+// noteQuery postpones the next probe.
+func (v *voterState) noteQuery(now time.Duration) {
+	v.probeAt = now + refreshInterval
+	if !v.isReliable() {
+		v.probeAt = now + ratelimit.ComputeBackoff(minProbeDelay, maxProbeDelay, v.failureScore/failureWeight)
+	}
+}
+
+// addOutcome records whether a round that began at startedAt got a useful vote. Failures of overlapping rounds count once.
+func (v *voterState) addOutcome(isUseful bool, startedAt, now time.Duration) {
+	switch {
+	case isUseful:
+		if v.failureScore = max(v.failureScore-1, 0); !v.isReliable() {
+			v.probeAt = min(v.probeAt, now+minProbeDelay)
+		}
+	case startedAt >= v.failedAt:
+		v.failureScore, v.failedAt = min(v.failureScore+failureWeight, maxFailureScore), now
+		v.noteQuery(now)
+	}
+}

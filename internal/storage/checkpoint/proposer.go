@@ -1,0 +1,151 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/statesync"
+	"pollen.example/pollen/internal/storage/store"
+)
+
+const (
+	// proposalDuration is the time that a proposer gives the proposal of each other member.
+	proposalDuration = 2 * stepDelay
+	// minProposalInterval is the least time between two merges of one proposer. The time grows with the
+	// age of the freeze, so that a merge of any size ends in time at last.
+	minProposalInterval = 2 * callTimeout
+)
+
+// proposer merges the frozen states and proposes the result, until the local peer has stored a checkpoint.
+type proposer struct {
+	handoff      *handoff
+	signer       *signer
+	startDelay   time.Duration
+	attemptCount int
+	// awaited are the members whose proposals have postponed a merge.
+	awaited ring.Slots
+	// cancels holds the running timer, merge or calls.
+	cancels []env.Cancel
+}
+
+// computeStartDelay returns the time from the freeze to the first merge of the member with rank. The
+// gaps grow, because each further proposer makes it likelier that the group is slow and not faulty.
+func computeStartDelay(rank int) time.Duration {
+	return stepDelay + stepDelay*time.Duration(rank*(rank+8))/8
+}
+
+func startProposer(g *signer) *proposer {
+	p := &proposer{handoff: g.handoff, signer: g, startDelay: computeStartDelay(slices.Index(g.ranking, g.slot))}
+	p.scheduleMerge(p.startDelay)
+	return p
+}
+
+// skipFirstStep stops waiting for a checkpoint of the members' own roots.
+func (p *proposer) skipFirstStep() {
+	if p.attemptCount == 0 {
+		p.stop()
+		p.scheduleMerge(max(p.startDelay-stepDelay-p.signer.getAge(), 0))
+	}
+}
+
+// scheduleMerge extends each stepDelay of delay for the load, so that the proposers keep their distance.
+func (p *proposer) scheduleMerge(delay time.Duration) {
+	wait := 2 * overload.Reply * overload.Wait(delay/stepDelay)
+	p.cancels = append(p.cancels, overload.StartTimer(p.handoff.env, p.handoff.transport, delay, wait, p.startMerge))
+}
+
+func (p *proposer) startMerge() {
+	h, age := p.handoff, p.signer.getAge()
+	if h.stored != nil {
+		p.stop()
+		return
+	}
+	for slot, other := range p.signer.proposals {
+		if other.receivedAt != 0 && !p.awaited.Has(slot) {
+			p.awaited = p.awaited.With(slot)
+			p.scheduleMerge(proposalDuration + 3*other.hintDuration)
+			return
+		}
+	}
+	// A merge that has not ended starts again too, with a higher limit and with sources that have pruned.
+	p.stop()
+	p.scheduleMerge(minProposalInterval + 2*age)
+	h.log("checkpoint merge started")
+	p.attemptCount++
+	base := h.sync.Store.Snapshot()
+	differences := make([][]statesync.Entry, h.predecessor.Size())
+	p.cancels = append(p.cancels, h.sync.Merge(statesync.Merge{
+		Sources: h.predecessor, BuildScope: func() statesync.Scope { return h.scope }, Prefix: h.predecessor.Prefix,
+		// Colluders may count as sources and then not sign. Later merges wait longer for more sources.
+		Threshold: h.predecessor.Quorum(), SpareCount: h.predecessor.FaultLimit()/2 + 2*int(age/stepDelay),
+		Grace: min(stepDelay+age/8, callTimeout), Age: age, MaxRecordCount: p.signer.computeMissingLimit(),
+		// Signers refuse a root that a sketch has left incomplete, so later merges are exact.
+		IsApproximate: p.attemptCount == 1,
+		OnCompared: func(slot int, difference statesync.Difference) {
+			if len(difference.Changes) <= message.MaxSymbolCount {
+				differences[slot] = difference.Changes
+			}
+		},
+	}, func() {
+		merged := h.sync.Store.Snapshot()
+		p.propose(merged, buildHints(merged, statesync.ListChanges(merged, base, h.predecessor.Prefix), differences))
+	}))
+}
+
+// buildHints returns the entries of merged that the proposer lacked, and those that most sources lack.
+// Every member receives them, so a member that lacks rarer ones finds those by a comparison.
+func buildHints(merged store.Index, own []statesync.Entry, differences [][]statesync.Entry) (hints []statesync.Entry) {
+	lackingCounts := map[keyspace.Key]int{}
+	countLacking := func(heldEntries []statesync.Entry, weight int) {
+		for _, held := range heldEntries {
+			if entry, _ := merged.Lookup(held.Key); entry.Version.Compare(held.Version) > 0 {
+				if lackingCounts[held.Key] += weight; lackingCounts[held.Key] == weight {
+					hints = append(hints, statesync.Entry{Key: held.Key, Version: entry.Version})
+				}
+			}
+		}
+	}
+	countLacking(own, len(differences)/2)
+	for _, difference := range differences {
+		countLacking(difference, 1)
+	}
+	hints = slices.DeleteFunc(hints, func(hint statesync.Entry) bool { return lackingCounts[hint.Key] <= len(differences)/16 })
+	slices.SortStableFunc(hints, func(a, b statesync.Entry) int { return cmp.Compare(lackingCounts[b.Key], lackingCounts[a.Key]) })
+	return hints[:min(len(hints), message.MaxHintCount)]
+}
+
+func (p *proposer) propose(index store.Index, hints []statesync.Entry) {
+	h, g := p.handoff, p.signer
+	if h.stored != nil {
+		return
+	}
+	h.log("checkpoint proposed", "hint_count", len(hints))
+	name := message.CheckpointRoot{Scope: h.scope, Root: h.publishRoot(index, hints, h.predecessor.Contact(g.slot)).digest}
+	// The collectors come first, and pass the hints on.
+	for rank, slot := range g.ranking {
+		m := &message.CheckpointProposal{CheckpointRoot: name, HintCount: uint16(len(hints))}
+		if rank < len(g.collector.slots) {
+			m.Hints = hints
+		}
+		p.cancels = append(p.cancels, rpc.Call(h.transport, h.predecessor.Contact(slot), m, rpc.CallOptions{Timeout: callTimeout},
+			func(signature *message.CheckpointSignature, err error) {
+				if err == nil {
+					g.collector.addSignature(slot, signature)
+				}
+			}))
+	}
+}
+
+func (p *proposer) stop() {
+	for _, cancel := range p.cancels {
+		cancel()
+	}
+	p.cancels = nil
+}

@@ -1,0 +1,133 @@
+package checkpoint
+
+import (
+	"slices"
+	"sync"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/storage/statesync"
+	"pollen.example/pollen/internal/storage/store"
+)
+
+// maxPrefetchCount limits what a colluding proposer can make one member store without a checkpoint.
+const maxPrefetchCount = 64
+
+// takeover is the role of a member of the successor. It downloads all known checkpoints at once,
+// because that of a colluding proposer may name records that nobody supplies.
+type takeover struct {
+	handoff     *handoff
+	subscribers []*func()
+	// pickers choose among the members of the predecessor and of the successor.
+	pickers                    [2]*statesync.Picker
+	cancelPoll, cancelPrefetch env.Cancel
+	cancels                    []env.Cancel
+}
+
+// TakeOver calls onDone once the store holds a checkpoint of the handoff from predecessor to
+// successor. The store should hold a recent copy of the range. onDone never runs from inside the call.
+func (s *Service) TakeOver(predecessor, successor *ring.Config, onDone func()) env.Cancel {
+	h, release := s.acquireHandoff(predecessor, successor)
+	t := h.takeover
+	if t == nil {
+		t = &takeover{handoff: h, pickers: [2]*statesync.Picker{h.sync.NewPicker(predecessor), h.sync.NewPicker(successor)}}
+		h.takeover = t
+		t.schedulePoll(0)
+		for _, r := range h.roots {
+			if r.checkpoint != nil {
+				t.startDownload(r)
+			}
+		}
+	}
+	var subscriber func()
+	unsubscribe := sync.OnceFunc(func() {
+		release()
+		if t.subscribers = slices.DeleteFunc(t.subscribers, func(other *func()) bool { return other == &subscriber }); len(t.subscribers) == 0 {
+			t.stop()
+		}
+	})
+	subscriber = func() {
+		unsubscribe()
+		onDone()
+	}
+	t.subscribers = append(t.subscribers, &subscriber)
+	return unsubscribe
+}
+
+// schedulePoll asks random members for a checkpoint, in case the collector does not send one.
+func (t *takeover) schedulePoll(pollCount int) {
+	h := t.handoff
+	delay := ratelimit.ComputeBackoff(stepDelay, callTimeout/2, pollCount/4)
+	t.cancelPoll = overload.StartTimer(h.env, h.transport, env.AddJitter(h.env, delay), overload.Reply, func() {
+		t.schedulePoll(pollCount + 1)
+		picker := t.pickers[pollCount%len(t.pickers)]
+		member := picker.Config.Contact(picker.PickSlot(0))
+		options := rpc.CallOptions{Timeout: callTimeout, Once: true}
+		rpc.Call(h.transport, member, &message.CheckpointRequest{Scope: h.scope}, options, func(checkpoint *message.Checkpoint, err error) {
+			if err == nil {
+				h.acceptCheckpoint(checkpoint, member)
+			}
+		})
+	})
+}
+
+// startDownload obtains the index of r, which has a checkpoint, and then the records.
+func (t *takeover) startDownload(r *root) {
+	h := t.handoff
+	if r.cancelPublication != nil {
+		t.fetchRecords(r)
+		return
+	}
+	t.cancels = append(t.cancels, h.startDownload(&download{
+		digest: r.digest, firstDelay: stepDelay,
+		chooseSource: func(attemptIndex int) ring.Contact {
+			switch {
+			case attemptIndex == 0:
+				return r.source
+			case attemptIndex%2 == 1:
+				return h.predecessor.Contact(t.pickers[0].PickSlot(^r.checkpoint.Certificate.Signers))
+			}
+			return h.successor.Contact(t.pickers[1].PickSlot(0))
+		},
+		onIndex: func(index store.Index, hints []statesync.Entry, source ring.Contact) {
+			t.fetchRecords(h.publishRoot(index, hints, source))
+		},
+	}))
+}
+
+func (t *takeover) listMissing(r *root) []statesync.Entry {
+	current := t.handoff.sync.Store.Snapshot()
+	return statesync.ListNewer(statesync.ListChanges(current, r.index, t.handoff.predecessor.Prefix), current)
+}
+
+// prefetchRecords fetches the records of the first proposal while its signatures are collected.
+func (t *takeover) prefetchRecords(r *root) {
+	if h, missing := t.handoff, t.listMissing(r); t.cancelPrefetch == nil && len(t.cancels) == 0 && len(missing) <= maxPrefetchCount {
+		t.cancelPrefetch = h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {})
+	}
+}
+
+func (t *takeover) fetchRecords(r *root) {
+	h := t.handoff
+	missing := t.listMissing(r)
+	t.cancelPrefetch.Stop()
+	t.cancels = append(t.cancels, h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {
+		h.log("checkpoint stored", "record_count", len(missing))
+		for h.stored = r; len(t.subscribers) > 0; {
+			(*t.subscribers[0])()
+		}
+	}))
+}
+
+func (t *takeover) stop() {
+	t.cancelPoll()
+	t.cancelPrefetch.Stop()
+	for _, cancel := range t.cancels {
+		cancel()
+	}
+	t.handoff.takeover = nil
+}

@@ -1,0 +1,288 @@
+package statesync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
+)
+
+const (
+	// urgentWorkerCount is the number of concurrent requests of a fetch that does not use bulk calls.
+	urgentWorkerCount = 4
+	// relayedKeyCount is the size of a bulk request to a member without a direct path.
+	relayedKeyCount = 2
+	// maxUnconfirmedCount is the number of records that other members may lack before a lister counts as faulty.
+	maxUnconfirmedCount = 128
+	// attemptsPerBackoff is the number of members that a worker asks in vain before each backoff.
+	attemptsPerBackoff = 3
+)
+
+// fetch obtains records through several workers, each of which requests one batch at a time.
+type fetch struct {
+	service *Service
+	picker  *Picker
+	// chooseSlot returns the supplier of a worker whose last missCount requests were incomplete.
+	chooseSlot func(missCount int) int
+	// handleMiss decides on the entries that slot did not supply; err is nil if it lacks them. It
+	// returns whether to request them again, or the error that ends the fetch.
+	handleMiss func(missingCount int, err error) (shouldRetry bool, result error)
+	// minTimeout is that of a request on a link that is not slow.
+	minTimeout time.Duration
+	// owner is set in a copy, which uses bulk calls.
+	owner *rangeCopy
+	// isRepair keeps the fetch from Options.OnTransfer.
+	isRepair bool
+	onDone   func(error)
+
+	queue []Entry
+	// workers holds the call or timer of each worker, or nil for an idle one.
+	workers []env.Cancel
+	isDone  bool
+}
+
+// FetchAll stores entries, or newer versions, from any members. It never gives up. Every third
+// attempt goes to holder, a slot that probably has them all; more would exceed its upload limit.
+func (s *Service) FetchAll(entries []Entry, picker *Picker, holder int, onDone func()) env.Cancel {
+	return s.startFetch(entries, &fetch{
+		picker: picker, minTimeout: minTimeout / 4, onDone: func(error) { onDone() },
+		chooseSlot: func(missCount int) int {
+			if missCount%attemptsPerBackoff == attemptsPerBackoff-1 && holder >= 0 && !picker.failed.Has(holder) {
+				return holder
+			}
+			return picker.PickSlot(0)
+		},
+		handleMiss: func(int, error) (bool, error) { return true, nil },
+	})
+}
+
+// fetchFrom stores entries from the member that has advertised them, and fails at its first miss.
+func (s *Service) fetchFrom(entries []Entry, config *ring.Config, slot, failureCount int, onDone func(error)) env.Cancel {
+	return s.startFetch(entries, &fetch{
+		picker: &Picker{Config: config, service: s, window: window{level: failureCount}}, onDone: onDone,
+		chooseSlot: func(int) int { return slot },
+		handleMiss: func(_ int, err error) (bool, error) { return false, cmp.Or(err, ErrNotSupplied) },
+	})
+}
+
+// fetchConfirmed stores those entries that a random member outside listers holds too, so that one
+// colluder cannot inject records. It serves owner, or a repair if that is nil.
+func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, listers ring.Slots, owner *rangeCopy, onDone func(error)) env.Cancel {
+	unconfirmedCount, resetCount := 0, picker.resetCount
+	return s.startFetch(entries, &fetch{
+		picker: picker, owner: owner, isRepair: owner == nil, onDone: onDone,
+		chooseSlot: func(int) int { return picker.PickSlot(listers) },
+		handleMiss: func(missingCount int, err error) (bool, error) {
+			if err != nil && picker.resetCount == resetCount {
+				return true, nil
+			}
+			if unconfirmedCount += missingCount; unconfirmedCount > maxUnconfirmedCount {
+				err = ErrNotSupplied
+			}
+			return false, err
+		},
+	})
+}
+
+func (s *Service) startFetch(entries []Entry, f *fetch) env.Cancel {
+	f.service, f.queue, f.workers = s, slices.Clone(entries), make([]env.Cancel, urgentWorkerCount)
+	if f.owner != nil {
+		f.workers = f.workers[:1]
+	}
+	f.workers[0] = s.Env.After(0, func() { f.resumeWorker(0, 0) })
+	return f.stop
+}
+
+// resumeWorker gives work to worker and to the idle ones, and finishes the fetch if there is none.
+func (f *fetch) resumeWorker(worker, missCount int) {
+	if f.isDone {
+		return
+	}
+	if f.service.Store.IsBacklogged() {
+		f.service.Store.Sync(func() { f.resumeWorker(worker, missCount) })
+		return
+	}
+	f.workers[worker] = nil
+	idleCount := 0
+	for _, cancel := range f.workers {
+		if cancel == nil {
+			idleCount++
+		}
+	}
+	// Half a batch is the least that is worth a request of its own.
+	keyCount := min(max(len(f.queue)/idleCount+1, message.MaxKeyCount/2), message.MaxKeyCount)
+	for index, cancel := range f.workers {
+		if cancel == nil && f.requestBatch(index, keyCount, missCount) {
+			idleCount--
+		}
+	}
+	if idleCount == len(f.workers) {
+		f.finish(nil)
+	}
+}
+
+// takeBatch removes up to keyCount entries that the store lacks from the queue.
+func (f *fetch) takeBatch(keyCount int) (batch []Entry) {
+	for ; len(f.queue) > 0 && len(batch) < keyCount; f.queue = f.queue[1:] {
+		if compareVersion(f.queue[0], f.service.Store) > 0 {
+			batch = append(batch, f.queue[0])
+		}
+	}
+	return batch
+}
+
+// requestBatch reports whether there was something to request.
+func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
+	resume, isBulk := func() { f.resumeWorker(worker, missCount) }, f.owner != nil
+	yields := isBulk && f.owner.yieldsToLookups()
+	if len(f.queue) > 0 && yields && f.service.throttle.getWait() > 0 {
+		f.workers[worker] = f.service.throttle.startTimer(resume)
+		return true
+	}
+	if len(f.queue) > 0 && f.picker.window.isFull() {
+		f.workers[worker] = f.service.StartRetryTimer(1, resume)
+		return true
+	}
+	batch := f.takeBatch(1)
+	if len(batch) == 0 {
+		return false
+	}
+	slot := f.chooseSlot(missCount)
+	if isBulk && !f.picker.hasDirectPath(slot) && f.picker.Config.Reachable().Count() >= minDirectCount {
+		keyCount = relayedKeyCount
+	} else if isBulk && f.picker.fast.Has(slot) {
+		keyCount = message.MaxBulkKeyCount
+	}
+	batch = append(batch, f.takeBatch(keyCount-1)...)
+	request := buildBatchRequest(batch)
+	request.Bulk, request.Yields = isBulk, yields
+	if yields {
+		f.service.throttle.chargeRecords(len(batch))
+	}
+	sentAt := f.service.Env.Now()
+	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: isBulk}
+	f.workers[worker] = f.picker.window.call(f.service, f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
+		f.picker.rateSpeed(slot, err == nil && f.service.Env.Now()-sentAt < minTimeout/4)
+		answeredCount := len(batch)
+		if err == nil {
+			answeredCount, err = f.storeBatch(batch, slot, reply)
+		}
+		if err != nil {
+			f.picker.MarkFailed(slot)
+		} else {
+			f.picker.markResponsive(slot)
+		}
+		f.queue = append(f.queue, batch[answeredCount:]...)
+		missing := ListNewer(batch[:answeredCount], f.service.Store)
+		if len(missing) < answeredCount {
+			// The records are spreading, so the next request needs no backoff.
+			missCount %= attemptsPerBackoff
+			if !f.isRepair && f.service.OnTransfer != nil {
+				f.service.OnTransfer(batch[0].Key)
+			}
+		}
+		f.handleResult(worker, missCount, missing, err)
+	})
+	return true
+}
+
+// buildBatchRequest omits the sequences if any version of each key is useful, as in a copy.
+func buildBatchRequest(entries []Entry) *message.RecordBatchRequest {
+	request := new(message.RecordBatchRequest)
+	needsSequences := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version.Sequence > 1 })
+	for _, entry := range entries {
+		if request.Keys = append(request.Keys, entry.Key); needsSequences {
+			request.MinSequences = append(request.MinSequences, entry.Version.Sequence)
+		}
+	}
+	return request
+}
+
+func (f *fetch) handleResult(worker, missCount int, missing []Entry, err error) {
+	if len(missing) == 0 {
+		f.resumeWorker(worker, 0)
+		return
+	}
+	isTimeout := errors.Is(err, rpc.ErrTimeout)
+	shouldRetry, err := f.handleMiss(len(missing), err)
+	retry := func() {
+		f.queue = append(missing, f.queue...)
+		f.resumeWorker(worker, missCount+1)
+	}
+	switch {
+	case err != nil:
+		f.finish(err)
+	case !shouldRetry:
+		f.resumeWorker(worker, 0)
+	case missCount < attemptsPerBackoff || isTimeout:
+		retry()
+	default:
+		f.workers[worker] = f.service.StartRetryTimer(missCount/attemptsPerBackoff-1, retry)
+	}
+}
+
+// storeBatch stores the records of the reply of slot, and returns the number of requested entries that it covers.
+func (f *fetch) storeBatch(requested []Entry, slot int, reply message.Message) (answeredCount int, err error) {
+	if bulk, isBulk := reply.(*message.BulkRecordBatch); isBulk {
+		reply = &bulk.RecordBatch
+	}
+	batch, isBatch := reply.(*message.RecordBatch)
+	if !isBatch {
+		return len(requested), rpc.ErrUnexpectedReply
+	}
+	var newer []*record.Record
+	for _, r := range batch.Records {
+		supplied := Entry{Key: r.Key(), Version: r.Version()}
+		isAnswered := func(entry Entry) bool {
+			return entry.Key == supplied.Key || r.Role == record.RoleRecord && entry.Key == record.RolePromise.DeriveKey(supplied.Key) ||
+				record.IsCoveredBy(entry.Key, supplied.Key)
+		}
+		offset := slices.IndexFunc(requested[answeredCount:], isAnswered)
+		if offset < 0 {
+			return len(requested), fmt.Errorf("%w: key %s is out of order or was not requested", ErrInvalidReply, supplied.Key)
+		}
+		answeredCount += offset + 1
+		isSatisfied := func(entry Entry) bool { return isAnswered(entry) && supplied.Version.Compare(entry.Version) >= 0 }
+		if slices.ContainsFunc(requested[answeredCount-1:], isSatisfied) && compareVersion(supplied, f.service.Store) > 0 {
+			newer = append(newer, r)
+		}
+	}
+	if !isFull(*batch, len(requested)) {
+		answeredCount = len(requested)
+	}
+	return answeredCount, f.service.storeRecords(newer, f.picker.Config, slot)
+}
+
+// storeRecords offers each of records to the host, also after a rejection.
+func (s *Service) storeRecords(records []*record.Record, sources *ring.Config, slot int) (rejection error) {
+	if err := record.VerifyAll(records, s.NetworkID); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidReply, err)
+	}
+	for _, r := range records {
+		if !s.Host.AcceptRecord(r, sources, slot) {
+			rejection = fmt.Errorf("%w: key %s", ErrRejected, r.Key())
+		} else if _, err := s.Store.Put(r); err != nil {
+			return err
+		}
+	}
+	return rejection
+}
+
+func (f *fetch) finish(err error) {
+	f.stop()
+	f.onDone(err)
+}
+
+func (f *fetch) stop() {
+	f.isDone = true
+	for _, cancel := range f.workers {
+		cancel.Stop()
+	}
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package store
+
+import (
+	"os"
+
+	"pollen.example/pollen/internal/base/fileio"
+)
+
+func syncData(file *os.File) error { return file.Sync() }
+
+func syncDirectory(directory string) error { return fileio.SyncDirectory(directory) }
+
+func disableAccessTimes(*os.File) {}
