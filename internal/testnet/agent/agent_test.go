@@ -3,11 +3,13 @@ package agent
 import (
 	"crypto/sha256"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/network/tracing"
 	"pollen.example/pollen/internal/testnet/driver"
 )
 
@@ -26,4 +28,11 @@ func TestDescribeLookupReportsWhatTheApplicationSees(t *testing.T) {
 		version := driver.Version{Sequence: test.result.Record.Sequence, Hash: test.result.Record.Hash()}
 		assert.Equal(t, driver.Reply{Outcome: test.expected, Versions: []driver.Version{version}}, DescribeLookup(test.result))
 	}
+}
+
+func TestOnlyASlowLookupReportsItsTrace(t *testing.T) {
+	recorder := LookupRecorder{IsTraced: true}
+	recorder.BuildOptions(time.Second).Trace(tracing.Event{Elapsed: 5 * time.Millisecond, Kind: tracing.Query, Detail: "ask 43 members"})
+	assert.Empty(t, recorder.BuildReply(lookup.GetResult{}, slowLookupDuration-1).Trace)
+	assert.Equal(t, []string{"5 ms query 000000 ask 43 members"}, recorder.BuildReply(lookup.GetResult{}, slowLookupDuration).Trace)
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"time"
 
 	"pollen.example/pollen/internal/client/lookup"
@@ -9,11 +10,15 @@ import (
 	"pollen.example/pollen/internal/testnet/report"
 )
 
+// A traced lookup that takes slowLookupDuration or longer reports its events too.
+const slowLookupDuration = 800 * time.Millisecond
+
 // LookupRecorder builds the options and the reply of one lookup, with its stages if it is traced.
 type LookupRecorder struct {
 	IsTraced bool
 
 	stages                 report.Stages
+	events                 []tracing.Event
 	elapsed                time.Duration
 	hasQueried, hasRetried bool
 }
@@ -28,6 +33,7 @@ func (r *LookupRecorder) BuildOptions(timeout time.Duration) lookup.GetOptions {
 }
 
 func (r *LookupRecorder) recordEvent(event tracing.Event) {
+	r.events = append(r.events, event)
 	r.advanceTo(event.Elapsed)
 	r.hasRetried = r.hasRetried || r.hasQueried && event.Kind == tracing.Timeout
 	r.hasQueried = r.hasQueried || event.Kind == tracing.Query
@@ -51,6 +57,11 @@ func (r *LookupRecorder) BuildReply(result lookup.GetResult, duration time.Durat
 	if r.IsTraced {
 		r.advanceTo(duration)
 		reply.Stages = &r.stages
+	}
+	if duration >= slowLookupDuration {
+		for _, event := range r.events {
+			reply.Trace = append(reply.Trace, fmt.Sprintf("%d ms %s %x %s", event.Elapsed.Milliseconds(), event.Kind, event.Peer[:3], event.Detail))
+		}
 	}
 	return reply
 }

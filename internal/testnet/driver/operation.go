@@ -195,6 +195,11 @@ func (d *driver) recordLookup(o *operation, reply *Reply, isAborted bool) {
 		return
 	}
 	entry := history.Entry{Op: history.OpGet, Outcome: history.Unavailable, Cold: o.tags.Has(report.TagCold), Watch: o.onDelivery != nil}
+	entry.Position, entry.Login = hex.EncodeToString(o.keys[0].position[:2]), o.tags.Has(report.TagLogin)
+	entry.NAT, entry.UplinkKbit = o.client.getNATName(), int(o.client.spec.Profile.UplinkRate/bytesPerKbit)
+	if reply != nil {
+		entry.Trace = reply.Trace
+	}
 	var version Version
 	switch {
 	case isAborted:

@@ -99,6 +99,8 @@ type Reply struct {
 	Status   *Status
 	Routes   []byte
 	Stages   *report.Stages
+	// Trace has the events of a slow traced lookup.
+	Trace []string
 }
 
 // Version identifies a signed record.

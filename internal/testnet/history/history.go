@@ -78,6 +78,15 @@ type Entry struct {
 	Expiry *Expiry `json:"expiry,omitempty"`
 	// Writer is, on several machines, the only machine that writes Key after the preload.
 	Writer int `json:"writer,omitempty"`
+	// Position is the start of the key's position on the ring, in hexadecimal.
+	Position string `json:"position,omitempty"`
+	// NAT and UplinkKbit describe the link of the client of a lookup.
+	NAT        string `json:"nat,omitempty"`
+	UplinkKbit int    `json:"uplink_kbit,omitempty"`
+	// Login marks a lookup of a login.
+	Login bool `json:"login,omitempty"`
+	// Trace has the events of a lookup that was traced and slow.
+	Trace []string `json:"trace,omitempty"`
 }
 
 // Expiry holds the times at which the fastest and the slowest honest clock reach an expiry time.
