@@ -20,8 +20,9 @@ func (r *run) checkAcknowledgement(m *machine, request *rpc.Request, handler fun
 		return
 	}
 	written, receivedAt, statuses, checked := write.Records[0], r.network.Now(), m.peer.Node.Groups.Statuses(), *request
-	// A member need not store a promise that its record covers, or a fence that yields.
-	needsSync := func() bool { return written.Role == record.RoleRecord || m.holdsVersion(written) }
+	// A member need not store a promise that its record covers, a fence that yields, or a blob that has expired.
+	isLiveRecord := written.Role == record.RoleRecord && !m.peer.Node.Groups.Store().IsObsolete(written.Version())
+	needsSync := func() bool { return isLiveRecord || m.holdsVersion(written) }
 	checked.Reply = func(reply message.Message) {
 		if vote, isVote := reply.(*message.VoteReply); isVote && vote.Status == message.VoteSaved {
 			if needsSync() && r.network.Now()-receivedAt < m.disk.SyncDelay {
