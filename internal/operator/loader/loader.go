@@ -55,6 +55,8 @@ type Request struct {
 	MembersGone bool
 	// AcceptRollback permits a source that may lack saved writes, and DiscardRecords a new era. Both need MembersGone.
 	AcceptRollback, DiscardRecords bool
+	// MembersFaulty asserts that members which answer a ping but supply no records are faulty, up to the fault limit.
+	MembersFaulty bool
 	// IsNewRing asserts that the network has never had a ring.
 	IsNewRing bool
 }

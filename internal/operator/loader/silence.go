@@ -13,6 +13,9 @@ import (
 // each of the two reaches witnesses: a majority of a group's worth of randomly drawn peers. So neither a failed link
 // nor a firewall passes for the loss of the members. See journal/reset-faults.md.
 
+// MembersFaultyFlag is in the advice of a refusal that Request.MembersFaulty would end.
+const MembersFaultyFlag = "--members-faulty"
+
 // startLastAttempt draws the witnesses first, because a supervisor that can draw them has refilled its registry, and
 // so knows the sealed groups that run.
 func (t *transfer) startLastAttempt() {
@@ -92,14 +95,22 @@ func (t *transfer) checkProbe(prober string, source reset.Source, result message
 		return nil
 	}
 	config, suppliers := source.Config, t.suppliers[source.Config.Ref]
-	missedCount := ((result.Members | source.Sealed) &^ source.Declined &^ suppliers).Count()
+	missed := (result.Members | source.Sealed) &^ source.Declined &^ suppliers
 	// Colluders may answer a ping and supply nothing. So a few members, or too few to prevent the loss, get only one
-	// more attempt. A majority that runs always exceeds both limits.
-	canPreventLoss := missedCount > config.Majority()-config.MinPromises() &&
-		missedCount+suppliers.Count() >= config.MinPromises()
-	if canPreventLoss || missedCount > 0 && t.probeDeadline == 0 {
-		return fmt.Errorf("the %s reaches %d members of %s that have not supplied their records: "+
-			"run the command where it reaches them, or stop them", prober, missedCount, config.Ref)
+	// more attempt. A majority that runs always exceeds both limits. More colluders than that look exactly like such a
+	// majority behind a faulty link, and only the operator can tell them apart.
+	toleratedCount := config.Majority() - config.MinPromises()
+	if t.MembersFaulty {
+		toleratedCount = config.FaultLimit()
+	}
+	canPreventLoss := missed.Count() > toleratedCount && (missed|suppliers).Count() >= config.MinPromises()
+	if canPreventLoss || missed != 0 && t.probeDeadline == 0 {
+		advice := "run the command where it reaches them"
+		if canPreventLoss && missed.Count() <= config.FaultLimit() {
+			advice += ", or pass " + MembersFaultyFlag + " if they withhold their records"
+		}
+		return fmt.Errorf("the %s reaches %d members of %s that have not supplied their records: %s",
+			prober, missed.Count(), config.Ref, advice)
 	}
 	return nil
 }

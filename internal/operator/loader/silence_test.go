@@ -130,3 +130,24 @@ func TestFewMembersThatIgnoreTheLoaderBlockNoRollback(t *testing.T) {
 	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true}, loader.OutcomeRollback)
 	o.RequireAllSaved()
 }
+
+// Colluders at the fault limit look like honest members that only the loader cannot read.
+func TestMembersThatWithholdTheirRecordsBlockARollbackUntilTheyAreDeclaredFaulty(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 40, 0, shortenHeartbeat)
+	members := o.listMembers(0)
+	cluster.CrashPeers(members[5:])
+	request := loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true, MembersFaulty: true}
+	o.blockLoader(members[:minPromises])
+	err := o.runReset(request)
+	require.ErrorContains(t, err, "reaches 4 members", "more members than the fault limit")
+	require.NotContains(t, err.Error(), loader.MembersFaultyFlag)
+
+	members[0].Host.Kill()
+	request.MembersFaulty = false
+	require.ErrorContains(t, o.runReset(request), "pass "+loader.MembersFaultyFlag)
+	request.MembersFaulty = true
+	o.requireReset(request, loader.OutcomeRollback)
+	o.EndPartition()
+	o.RequireAllSaved()
+}

@@ -3,6 +3,7 @@ package faultinjection
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"pollen.example/pollen/internal/format/identity"
@@ -83,11 +84,14 @@ func (c *resetCommand) saveResets(list *ring.ResetList) error {
 	return nil
 }
 
-// handleProgress may kill the command within this step, and lose its state.
+// handleProgress may kill the command within this step, and lose its state. It also does so to add a flag.
 func (c *resetCommand) handleProgress(progress loader.Progress) {
 	c.log("reset step", "step", progress.Step, "prefix", progress.Prefix)
 	c.fireTriggers(stepReset)
-	if c.isCalm || c.random.IntN(12) != 0 {
+	// After the faults no link fails, so the operator follows that advice. The flag excuses no loss.
+	if c.isCalm && strings.Contains(progress.Cause, loader.MembersFaultyFlag) {
+		c.request.MembersFaulty = true
+	} else if c.isCalm || c.random.IntN(12) != 0 {
 		return
 	}
 	process := c.process
