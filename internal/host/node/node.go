@@ -65,9 +65,10 @@ type Node struct {
 	Router    *routing.Router
 	Client    *lookup.Client
 	Inboxes   *inbox.Client
-	// Groups and Rounds are nil for a client.
-	Groups *group.Manager
-	Rounds *rounds.Server
+	// Groups, Replica and Rounds are nil for a client.
+	Groups  *group.Manager
+	Replica *replica.Replica
+	Rounds  *rounds.Server
 
 	store      *store.Store
 	tunnel     *tunnel.Tunnel
@@ -177,9 +178,9 @@ func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux)
 	if err != nil {
 		return err
 	}
-	voter := replica.New(e, messenger, mux, network.ID, n.store, n.Groups)
-	n.Rounds = rounds.Serve(e, messenger, mux, network.ID, options.Key, voter)
-	voter.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
+	n.Replica = replica.New(e, messenger, mux, network.ID, n.store, n.Groups)
+	n.Rounds = rounds.Serve(e, messenger, mux, network.ID, options.Key, n.Replica)
+	n.Replica.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
 	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.searchForSupervisor,

@@ -23,7 +23,32 @@ import (
 func TestColluderCannotInjectRecordsThroughStateTransfer(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 20, 16, 0, cluster.ShortenLists, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
-	faulty := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])[0]
+	colluder := restartAsColluder(t, n, n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])[0], "injected_records")
+
+	n.ServeFor(5 * time.Minute)
+	require.Greater(t, colluder.Counts()["injected_records"], uint64(20))
+	for _, peer := range n.Peers {
+		require.LessOrEqual(t, peer.Status().RecordCount, uint64(cluster.RecordCount))
+	}
+}
+
+func TestColluderThatPaysTheWorkHasItsPartialWritesStored(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	members := listMembersBySlot(n, config)
+	for _, member := range members {
+		adversary.AcceptEmulatedWork(member.Node)
+	}
+	colluder := restartAsColluder(t, n, members[0], "partial_writes")
+	n.RunFor(20 * time.Minute)
+
+	// Each write draws 4 of 256 records, so nearly all have been written once.
+	require.Greater(t, colluder.Counts()["partial_writes"], uint64(200))
+	require.Greater(t, members[1].Status().RecordCount, uint64(cluster.RecordCount+200))
+}
+
+func restartAsColluder(t *testing.T, n *testNetwork, faulty *testPeer, tactic string) *adversary.Colluder {
 	cluster.CrashPeers([]*testPeer{faulty})
 	faulty.Host = n.AddHost("colluder", faulty.Host.Address())
 	colluder, err := simulate.StartPeer(simulate.PeerOptions{
@@ -32,13 +57,8 @@ func TestColluderCannotInjectRecordsThroughStateTransfer(t *testing.T) {
 	})
 	require.NoError(t, err)
 	faulty.Node = colluder.Node
-	colluder.Colluder.SetPlan(adversary.Plan{Strategies: []string{"injected_records"}})
-
-	n.ServeFor(5 * time.Minute)
-	require.Greater(t, colluder.Colluder.Counts()["injected_records"], uint64(20))
-	for _, peer := range n.Peers {
-		require.LessOrEqual(t, peer.Status().RecordCount, uint64(cluster.RecordCount))
-	}
+	colluder.Colluder.SetPlan(adversary.Plan{Strategies: []string{tactic}})
+	return colluder.Colluder
 }
 
 func listMembersBySlot(n *testNetwork, config *ring.Config) []*testPeer {

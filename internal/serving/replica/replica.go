@@ -55,6 +55,9 @@ type Joint struct {
 
 // Replica answers the queries that one peer receives.
 type Replica struct {
+	// CountWorkBits rates the proof of work of a write. Only test networks replace it.
+	CountWorkBits func(challenge ring.Hash, work uint64) uint8
+
 	env       env.Env
 	transport rpc.Transport
 	networkID [32]byte
@@ -78,7 +81,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 		env: e, transport: t, networkID: networkID, store: s, authority: authority, forwarder: newForwarder(e, t, networkID),
 		quota: quota{limits: DefaultLimits()}, subscriptions: subscriptionTable{env: e}, forgedAt: lru.New[identity.ID, time.Duration](maxForgers),
 		spreadWrites: lru.New[ring.Hash, struct{}](maxSpreadWrites),
-		listings:     newListingCache(),
+		listings:     newListingCache(), CountWorkBits: message.CountWorkBits,
 	}
 	rpc.Handle(mux, v.handleRead)
 	rpc.Handle(mux, v.handleWrite)

@@ -254,7 +254,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 	}
 	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
 	bits = max(bits, computeDebtWorkBits(membership.Debts.GetPressure(planned.sender), planned))
-	if bits > 0 && message.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
+	if bits > 0 && v.CountWorkBits(message.DeriveWorkChallenge(membership.Config.Ref, write.Digest()), write.Work) < bits {
 		return message.VoteNeedsWork, bits
 	}
 	return message.VoteSaved, 0

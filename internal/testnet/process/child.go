@@ -188,6 +188,7 @@ func (c *child) startDaemon() (err error) {
 	c.host = c.daemon
 	filtered.daemon.Store(c.daemon)
 	c.daemon.Do(func(n *node.Node) {
+		adversary.AcceptEmulatedWork(n)
 		c.agent = agent.New(n, c.Setup, freezes)
 		if c.colluder != nil {
 			c.colluder.Attach(n)

@@ -59,6 +59,7 @@ func StartPeer(options PeerOptions) (p *Peer, err error) {
 	if p.Node, err = node.New(nodeOptions); err != nil {
 		return nil, err
 	}
+	adversary.AcceptEmulatedWork(p.Node)
 	p.Host.SetReceiver(p.Node.Receive)
 	if options.IsColluder {
 		p.Colluder.Attach(p.Node)
