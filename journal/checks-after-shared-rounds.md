@@ -26,7 +26,7 @@ Three tests failed at 7711d5c5, and the last two again at adbf33ae. No cause is 
 |---|---|
 | `TestFullSizeRingWithTheProductSupervisorBreaksNoInvariant/60` | Four peers lose their disks, and the decided successor has no majority. The reset then refuses 20 times, because two members answer its probes and supply no records. The group has two colluders. That refusal is the rule of `checkProbe`, which prefers an outage to a loss. The seed is now an expected failure, and no other model has reviewed that. The campaign's seeds that do not converge may have the same cause |
 | `scripts/check-nat` | The peer behind symmetric NAT got no answer from the supervisor for 78 s, so the group had 7 members at the deadline. The script had passed shortly before. Suspects are the rotation of DNS answers, since the supervisor's name has both families, and the brake on retransmissions |
-| `TestPeerAPI/watch`, with the race detector | A request beyond the quota got EOF instead of 429. Four further runs passed. `acquireSlots` gives the request's own connection a deadline of 2 s, and then waits 3 s; that is a guess |
+| `TestPeerAPI/watch`, with the race detector | A request beyond the quota got EOF instead of 429. [Fixed](slow-http-reader.md#the-request-that-evicts-another-was-disconnected-too) |
 
 ## Tests that became weaker
 

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -261,7 +260,9 @@ func (a *apiTest) testWatch(t *testing.T) {
 	}
 	a.expect(t, 404, call{operation: "changeWatch", target: "/v1/watch/unknown", body: "{}"})
 	large := call{"watchByBody", "/v1/watch", encodeAddresses(t, slices.Repeat([]string{"self/a"}, pollen.MaxWatches/2)...), nil}
-	a.open(t, "POST", large, 200)
+	_, events := a.open(t, "POST", large, 200)
+	// A client that does not read would lose its slots to the next request.
+	go func() { _, _ = io.Copy(io.Discard, events) }()
 	a.expect(t, 429, large)
 }
 
@@ -329,17 +330,22 @@ func TestClientThatStopsReadingLosesItsWatchSlots(t *testing.T) {
 	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	a.expect(t, 200, newPut("large", strings.Repeat("x", pollen.MaxValueSize)))
-	body := encodeAddresses(t, slices.Repeat([]string{"self/large"}, 1000)...)
-	openStalledWatch := func() (isAccepted bool) {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(a.URL, "http://"))
-		require.NoError(t, err)
-		t.Cleanup(func() { connection.Close() })
-		fmt.Fprintf(connection, "POST /v1/watch HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", a.Token, len(body), body)
-		status, _ := bufio.NewReader(connection).ReadString('\n')
-		return strings.Contains(status, " 200 ")
+	body := encodeAddresses(t, slices.Repeat([]string{"self/large"}, pollen.MaxWatches*3/5)...)
+	// sendRaw fails the test if the server closes the connection without a response.
+	openStalledWatch := func() (status int) {
+		status, _ = a.sendRaw(t, "POST /v1/watch HTTP/1.1", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body))
+		return status
 	}
-	require.True(t, openStalledWatch())
-	require.Eventually(t, openStalledWatch, time.Minute, 500*time.Millisecond)
+	require.Equal(t, 200, openStalledWatch())
+	// A request evicts the first watch only once its write has blocked.
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		status := openStalledWatch()
+		if status == 200 {
+			return
+		}
+		require.Equal(t, 429, status)
+	}
+	require.Fail(t, "the first watch has kept its slots for a minute")
 }
 
 func (a *apiTest) testExpiringBlobs(t *testing.T) {

@@ -50,7 +50,8 @@ type router struct {
 	mutex   sync.Mutex
 }
 
-// timeoutWriter starts each write of a response without a deadline.
+// timeoutWriter starts each write and each flush of a response without a deadline, so that the deadline of an eviction
+// ends only one that is already blocked.
 type timeoutWriter struct {
 	http.ResponseWriter
 	router *router
@@ -65,6 +66,12 @@ func (w timeoutWriter) Write(data []byte) (writtenSize int, err error) {
 		}
 	}
 	return writtenSize, nil
+}
+
+// FlushError serves http.ResponseController.
+func (w timeoutWriter) FlushError() error {
+	w.setDeadline(time.Time{})
+	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 
 func (w timeoutWriter) setDeadline(deadline time.Time) {
