@@ -18,6 +18,16 @@ const (
 	configDomain = "pollen configuration v1\x00"
 )
 
+// ListAbsentFrom returns the slots whose members hold no slot in other.
+func (c *Config) ListAbsentFrom(other *Config) (absent Slots) {
+	for slot, member := range c.Members {
+		if other.FindSlot(member.ID) < 0 {
+			absent = absent.With(slot)
+		}
+	}
+	return absent
+}
+
 // Hash is a SHA-256 digest.
 type Hash [sha256.Size]byte
 

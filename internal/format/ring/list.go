@@ -50,6 +50,14 @@ type CandidateList struct {
 	Signature  identity.Signature
 }
 
+// GetNumber returns Number, or 0 for a nil list.
+func (l *CandidateList) GetNumber() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.Number
+}
+
 // ReserveStart returns the index of the first reserve candidate.
 func (l *CandidateList) ReserveStart() int { return int(l.Size) * CandidatesPerSlot }
 

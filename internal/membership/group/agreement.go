@@ -23,7 +23,7 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 	if m.state.Has(lifecycle.Stopped) || m.proof == nil || len(m.successors) > 0 {
 		return
 	}
-	input.Statements, input.Values = &m.pool, m
+	input.Statements, input.Values = &m.pool, proposalValues{m}
 	input.MayVote, input.IsDue = m.mayVote(), m.dueSince != 0 || m.isEarlyOrderDue()
 	effects := m.agreement.Step(input)
 	if effects.Decision != nil {
@@ -44,7 +44,7 @@ func (m *membership) advanceAgreement(input agreement.Input) {
 
 func (m *membership) startRoundTimer(round uint64) {
 	timeout := overload.ExtendTimeout(m.transport, roundTimeout*time.Duration(1+min(round, 9))/2+roundSyncCount*m.getSyncDelay(), overload.Fallback)
-	if (m.listVacantSlots() | m.detector.ListSuspects(m.config)).Has(m.config.FindProposer(round)) {
+	if (m.getReports().ListVacant() | m.detector.ListSuspects(m.config)).Has(m.config.FindProposer(round)) {
 		timeout = 0
 	}
 	// A bare quorum needs every member to hold the proposal and its reports, so the pulls become fast again.

@@ -100,7 +100,7 @@ func (i *isolatedMember) waitUntilSent(claim ring.Claim) {
 func TestVotesAndLockSurviveACrashAsThePrecommitLeaves(t *testing.T) {
 	const round = 2
 	member, proposal := newIsolatedMember(t), &message.Proposal{}
-	subject := member.start().DeriveSuccessor(proposal).Hash()
+	subject := member.start().newPlanner().DeriveSuccessor(proposal).Hash()
 	prevote := ring.Claim{Kind: ring.ClaimPrevote, Round: round, Subject: subject}
 	precommit := ring.Claim{Kind: ring.ClaimPrecommit, Round: round, Subject: subject}
 	member.receive(ring.Claim{Kind: ring.ClaimRound, Round: round}, nil, 1, 2)

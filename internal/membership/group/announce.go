@@ -18,7 +18,7 @@ const firstAnnouncerCount = 2
 // list. Members take turns at random, so that a group announces a few times per heartbeat.
 func (m *membership) contactSupervisor() {
 	list := m.findList()
-	if number := getListNumber(list); number != m.seenListNumber || m.listSeenAt == 0 {
+	if number := list.GetNumber(); number != m.seenListNumber || m.listSeenAt == 0 {
 		m.seenListNumber, m.listSeenAt = number, m.env.Now()
 	}
 	// The recipients of a list may defer it while learners copy.
@@ -67,7 +67,7 @@ func (m *membership) announceTo(supervisors []ring.Contact) {
 	if len(supervisors) == 0 || m.state.Has(lifecycle.Stopped) {
 		return
 	}
-	announcement := &message.Announcement{Proof: m.proof, ListNumber: getListNumber(m.findList())}
+	announcement := &message.Announcement{Proof: m.proof, ListNumber: m.findList().GetNumber()}
 	announcement.RecordCount, announcement.ByteCount = m.store.Usage(m.config.Prefix)
 	options := rpc.CallOptions{Timeout: 2 * time.Second}
 	rpc.Call(m.transport, supervisors[0], announcement, options, func(assignment *message.Assignment, err error) {

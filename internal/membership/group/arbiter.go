@@ -50,13 +50,3 @@ func (m *membership) allowsOrder(isStrict bool) bool {
 	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
 	return m.arbiter.AllowsOrder(isStrict, env.IsRecent(m.partitionedAt, m.env.Now(), m.timing.batch))
 }
-
-func (m *membership) deriveOrder(isStrict bool) *ring.Config {
-	order := m.arbiter.BuildOrder(isStrict)
-	if order == nil {
-		return nil
-	}
-	next := draftSuccessor(m.config)
-	next.Order = order
-	return next
-}

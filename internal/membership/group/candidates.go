@@ -44,10 +44,15 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	local := *proposal
 	local.Vacant |= m.listCorrelatedFailures() | m.awaited&^m.listDeferredSuspects()
 	local.Skipped = slices.Concat(proposal.Skipped, m.listCandidates(m.isOverdue))
-	filled := assignSlots(m.config, list, &local, ring.MaxGroupSize)
-	expected := slices.Clone(filled.chosen)
-	if list != nil && int(list.Size) < m.config.Size() {
-		m.probeNextCandidates(filled, len(m.listCandidates(m.isOverdue)))
+	p := m.newPlanner()
+	filled := p.AssignAllSlots(&local)
+	expected := slices.Clone(filled.Chosen)
+	if list != nil && int(list.Size) < m.config.Size() && p.CountAnswered(expected) < len(expected) {
+		// A list that lets the group shrink can end in hundreds of peers that have left. One more call for each failure,
+		// without a copy, doubles the pace of the search.
+		for _, index := range filled.TakeSpareCandidates(len(m.listCandidates(m.isOverdue))) {
+			m.invite(index, true)
+		}
 	}
 	invited := slices.Concat(chosen, expected)
 	defersCopy := m.suspectsPartition() || m.pausesCopies || m.areVacanciesStale(proposal)
@@ -63,7 +68,7 @@ func (m *membership) inviteCandidates(list *ring.CandidateList, proposal *messag
 	m.copiedCount = len(slices.DeleteFunc(expected, func(index uint16) bool { return !m.candidates.states[index].copied }))
 	// A suspect that is not yet vacant may still need its candidate.
 	local.Vacant |= m.detector.ListSuspects(m.config)
-	needed := slices.Concat(invited, assignSlots(m.config, list, &local, ring.MaxGroupSize).chosen)
+	needed := slices.Concat(invited, p.AssignAllSlots(&local).Chosen)
 	for _, index := range m.listCandidates((*candidateState).isCopying) {
 		if !slices.Contains(needed, index) && !m.watcher.IsSearching() {
 			m.invite(index, true)
@@ -84,21 +89,6 @@ func (m *membership) isSkippingCandidates() bool {
 	return m.env.Now()-m.candidates.advancedAt < overload.ExtendTimeout(m.transport, 3*m.timing.probe, overload.Fallback)
 }
 
-// probeNextCandidates invites count candidates beyond those that filled has chosen, without a copy, unless the chosen have answered.
-// A list that lets the group shrink can end in hundreds of peers that have left, and one call for each failure doubles the pace of the search.
-func (m *membership) probeNextCandidates(filled *assignment, count int) {
-	chosenCount := len(filled.chosen)
-	if m.countAnswered(filled.chosen) == chosenCount {
-		return
-	}
-	for range count {
-		filled.takeCandidate(ring.MaxGroupSize)
-	}
-	for _, index := range filled.chosen[chosenCount:] {
-		m.invite(index, true)
-	}
-}
-
 // suspectsPartition reports whether so many members and candidates are missing that no recovery is likely to be
 // ordered soon. The candidates are a sample of all peers, like the arbiter's. After an order, the newcomers copy as members.
 func (m *membership) suspectsPartition() bool {
@@ -115,7 +105,7 @@ func (m *membership) suspectsPartition() bool {
 
 // areVacanciesStale reports whether most of the vacant members answer, so that their reports will probably be withdrawn.
 func (m *membership) areVacanciesStale(proposal *message.Proposal) bool {
-	return 2*(proposal.Vacant&^m.detector.ListSuspects(m.config)&^m.listResignedSlots()).Count() > proposal.Vacant.Count()
+	return 2*(proposal.Vacant&^m.detector.ListSuspects(m.config)&^m.getReports().ListResigned()).Count() > proposal.Vacant.Count()
 }
 
 func (m *membership) invite(index uint16, defersCopy bool) {
@@ -146,12 +136,6 @@ func (m *membership) invite(index uint16, defersCopy bool) {
 		state.copied = err == nil && (status.Copied || state.copied)
 		m.scheduleTick(m.timing.debounce)
 	})
-}
-
-// countAnswered returns the number of candidates in indexes that have answered the member's latest invitation.
-func (m *membership) countAnswered(indexes []uint16) int {
-	answered := m.listCandidates((*candidateState).hasAnswered)
-	return len(slices.DeleteFunc(answered, func(index uint16) bool { return !slices.Contains(indexes, index) }))
 }
 
 func (s *candidateState) hasFailed() bool { return s.failed }

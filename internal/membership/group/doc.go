@@ -5,18 +5,10 @@
 // then take every step that the facts allow. Facts are self-certifying, are pushed through
 // collectors, and are pulled from random members while a transition is incomplete.
 //
-// Package lifecycle holds the only rule for votes, and package fence the write leases.
+// Package lifecycle holds the only rule for votes, package fence the write leases, and package planner the choice of a successor.
 //
 // docs/membership.md explains the protocol. The rules below are those that it leaves out; f is the
 // fault limit.
-//
-// # Planning
-//
-// Every member derives the same successor from a proposal's vacant slots, skipped candidates and
-// list. At most f members are replaced in an epoch, so that the continuing ones can form the next
-// quorum. A candidate becomes a learner, and copies the range, once more than f members have invited
-// it. With more than f vacant slots and still a quorum in the agreement, the reports are taken to be
-// left over from a partition, and nobody is evicted unless the previous epoch already kept everyone.
 //
 // # Catching up
 //

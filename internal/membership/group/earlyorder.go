@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/agreement"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/planner"
 )
 
 // An ordinary order is valid once a quorum is ready in the epoch that holds it. A group that has just been recovered
@@ -71,14 +72,14 @@ func (m *membership) hasSignedOrder() bool {
 // spec/order_inheritance.pml checks that.
 func (m *membership) refusesForOrder(successor *view) bool {
 	firstKey, order := m.config.Prefix.FirstKey(), successor.config.Order
-	source := findSource(successor.predecessors, func(v *view) bool { return v.config.Prefix.Contains(firstKey) })
-	if order.Equal(source.findLatestOrder()) {
+	source := planner.FindSource(describePredecessors(successor.predecessors), func(c *ring.Config) bool { return c.Prefix.Contains(firstKey) })
+	if order.Equal(source.LatestOrder) {
 		return false
 	}
 	// The orderer of a plan for both halves checks the Order of the upper one.
 	inheritsOrder := successor.config.Prefix.FirstKey() == firstKey
 	isReady := m.config.Origin == ring.OriginRecovery && m.state.Has(lifecycle.TookOver)
-	return m.hasSignedOrder() || isReady && inheritsOrder && !order.Equal(source.config.Order)
+	return m.hasSignedOrder() || isReady && inheritsOrder && !order.Equal(source.Order)
 }
 
 // findLatestOrder returns the order that a recovery inherits from v.
@@ -116,9 +117,4 @@ func (m *membership) reviewEarlyOrder() {
 	if len(m.proof.Steps) > 0 && m.isFirstAnnouncer() && m.tryStartInterval(&m.announcedAt, m.timing.tick) {
 		m.announce()
 	}
-}
-
-// isOrder reports whether transition orders a recovery.
-func isOrder(transition message.Transition) bool {
-	return transition == message.TransitionOrder || transition == message.TransitionStrictOrder
 }

@@ -11,7 +11,7 @@ import (
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/planner"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -31,7 +31,7 @@ func TestAttackerThatCutsOffChosenMembersDoesNotCaptureTheirGroup(t *testing.T) 
 		list := n.SendList(config, ring.ResizeNone, candidates[:112])
 		config = n.WaitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > previous.ListNumber })[0]
 		for _, member := range n.ListMembers(config) {
-			next := group.DeriveMembers(config, list, &message.Proposal{Vacant: ring.Slots(0).With(config.FindSlot(member.Key.ID()))}, 1)
+			next := planner.DeriveMembers(config, list, &message.Proposal{Vacant: ring.Slots(0).With(config.FindSlot(member.Key.ID()))}, 1)
 			if cluster.CountMembers(next, colluders) > cluster.CountMembers(config, colluders) {
 				n.DropPackets(func(from, to netip.AddrPort) bool {
 					return from == member.Host.Address() || to == member.Host.Address()

@@ -54,7 +54,7 @@ func (m *membership) ListRecipients(kind ring.ClaimKind) []*ring.Config {
 
 // ListUnavailable implements gossip.Host. A new member learns its configuration last.
 func (m *membership) ListUnavailable(kind ring.ClaimKind) ring.Slots {
-	unavailable := m.listVacantSlots() | m.detector.ListSuspects(m.config)
+	unavailable := m.getReports().ListVacant() | m.detector.ListSuspects(m.config)
 	if kind == ring.ClaimReady && m.env.Now()-m.createdAt < m.timing.probe {
 		unavailable |= m.listNewMembers()
 	}

@@ -56,21 +56,11 @@ func (m *membership) freeze(successor *view) {
 	m.log("frozen", "successor", successor.config.Ref)
 	m.manager.acceptList(m.deferredList)
 	m.startServing()
-	m.notify(successor.config, listNewcomers(m.config, successor.config), successor)
+	m.notify(successor.config, successor.config.ListAbsentFrom(m.config), successor)
 	if m.yielded != nil && successor.succeeds(m.yielded.predecessors[0]) {
 		// The upper half takes no part in the decision of a merge.
 		m.notify(m.yielded.config, m.yielded.config.AllSlots(), successor)
 	}
-}
-
-// listNewcomers returns the slots of successor whose members are not in predecessor.
-func listNewcomers(predecessor, successor *ring.Config) (newcomers ring.Slots) {
-	for slot, member := range successor.Members {
-		if predecessor.FindSlot(member.ID) < 0 {
-			newcomers = newcomers.With(slot)
-		}
-	}
-	return newcomers
 }
 
 // listServedViews returns the configurations for which the member is a source.

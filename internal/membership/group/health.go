@@ -36,7 +36,7 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 func (g *Manager) handleHealthRequest(request *rpc.Request, healthRequest *message.HealthRequest) {
 	m := g.findMembership(healthRequest.Tag)
 	request.Reply(&message.HealthReply{
-		IsServing:     m != nil && m.isOpen() && !m.config.IsLoading() && !m.stalled && !m.hasManySuspects(),
+		IsServing:     m != nil && m.isOpen() && !m.config.IsLoading() && !m.stalled && !m.getReports().HasManySuspects(),
 		CannotPromise: g.disk.hasFailed,
 	})
 }

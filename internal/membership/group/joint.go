@@ -19,7 +19,7 @@ func listJointSlots(config, successor *ring.Config) ring.Slots {
 		return 0
 	}
 	// With hardly any spare members most writes would fail, and only take upload from the repair.
-	if continuing := config.AllSlots() &^ listNewcomers(successor, config); continuing.Count() >= config.Quorum()+config.FaultLimit()/4 {
+	if continuing := config.AllSlots() &^ config.ListAbsentFrom(successor); continuing.Count() >= config.Quorum()+config.FaultLimit()/4 {
 		return continuing
 	}
 	return 0

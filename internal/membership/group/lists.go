@@ -13,18 +13,11 @@ import (
 // next tick. A new ring waits minutes for its first lists.
 const fastListRequestCount = 4
 
-func getListNumber(list *ring.CandidateList) uint64 {
-	if list == nil {
-		return 0
-	}
-	return list.Number
-}
-
 // findList returns the newest candidate list that the member may use, or nil. After a split or
 // merge, the list of a predecessor serves until the supervisor sends one for the new prefix.
 func (m *membership) findList() (newest *ring.CandidateList) {
 	for _, list := range m.manager.lists {
-		if list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > getListNumber(newest) {
+		if list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > newest.GetNumber() {
 			newest = list
 		}
 	}
@@ -34,7 +27,7 @@ func (m *membership) findList() (newest *ring.CandidateList) {
 // acceptList keeps list if it is valid and newer than the list of some membership.
 func (g *Manager) acceptList(list *ring.CandidateList) {
 	isNewer := func(m *membership) bool {
-		return list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > getListNumber(m.findList())
+		return list.Prefix.Overlaps(m.config.Prefix) && list.Number >= m.config.ListNumber && list.Number > m.findList().GetNumber()
 	}
 	if list == nil || !slices.ContainsFunc(g.memberships, isNewer) || list.Verify(g.network) != nil {
 		return
@@ -74,7 +67,7 @@ func (g *Manager) collectLists() {
 // local one has none.
 func (m *membership) fetchList() {
 	list := m.findList()
-	holders := m.filterReporters(func(r *ring.Report) bool { return r.ListNumber > max(getListNumber(list), m.config.ListNumber) })
+	holders := m.getReports().ListReporters(func(r *ring.Report) bool { return r.ListNumber > max(list.GetNumber(), m.config.ListNumber) })
 	if holders == 0 && list == nil {
 		holders = m.config.AllSlots()
 	}

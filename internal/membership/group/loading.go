@@ -6,7 +6,6 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
-	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/network/rpc"
 )
@@ -55,14 +54,4 @@ func (g *Manager) handleOpen(request *rpc.Request, open *message.Open) {
 // isOpenSignature reports whether signature, which may be nil, permits the group to end its loading.
 func (m *membership) isOpenSignature(signature *identity.Signature) bool {
 	return signature != nil && m.config.IsLoading() && m.network.Resets.VerifyOpen(m.config, *signature)
-}
-
-// deriveOpen returns the successor that proposal, a TransitionOpen, stands for, or nil.
-func (m *membership) deriveOpen(proposal *message.Proposal) *ring.Config {
-	if !m.isOpenSignature(proposal.OpenSignature) {
-		return nil
-	}
-	next := draftSuccessor(m.config)
-	next.SetLoading(false)
-	return next
 }

@@ -64,7 +64,7 @@ func (m *membership) listDeferredSuspects() ring.Slots {
 	silent := m.detector.ListSimultaneouslySilent(m.config, m.timing.outage)
 	// In a storm, several suspicions are always recent.
 	isStorm := silent != m.detector.ListRecentlySilent(m.config, m.timing.outage)
-	if silent &^= m.listStartedEvictions(); isStorm || silent.Count() < 2 || m.isBusy() || m.hasManySuspects() {
+	if silent &^= m.listStartedEvictions(); isStorm || silent.Count() < 2 || m.isBusy() || m.getReports().HasManySuspects() {
 		return 0
 	}
 	return silent
@@ -73,12 +73,12 @@ func (m *membership) listDeferredSuspects() ring.Slots {
 // listStartedEvictions returns the members that the monitors' reports or the member's own accuse.
 func (m *membership) listStartedEvictions() ring.Slots {
 	if own := m.pool.Get(ring.ClaimReport, m.slot); own != nil {
-		return m.listAccused() | own.Report.Suspects
+		return m.getReports().ListAccused() | own.Report.Suspects
 	}
-	return m.listAccused()
+	return m.getReports().ListAccused()
 }
 
 // awaitsReturn reports whether the next epoch waits for the end of the outage.
 func (m *membership) awaitsReturn() bool {
-	return m.awaited != 0 && m.listVacantSlots() == 0 && !m.config.IsListExhausted()
+	return m.awaited != 0 && m.getReports().ListVacant() == 0 && !m.config.IsListExhausted()
 }

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/ratelimit"
@@ -12,9 +11,6 @@ import (
 
 // initialEpochCount is the number of epochs after genesis in which untested addresses are common.
 const initialEpochCount = 4
-
-// maxResizeRound is the last agreement round in which a resize precedes a replacement.
-const maxResizeRound = 2
 
 // planning is the state from which a member decides that a new configuration is due.
 type planning struct {
@@ -43,15 +39,16 @@ type planning struct {
 // reviewPlan invites the candidates of the next configuration, and starts the agreement once
 // they have copied the range.
 func (m *membership) reviewPlan() {
-	list, proposal := m.findList(), m.buildMemberProposal()
-	uncapped := assignSlots(m.config, list, proposal, ring.MaxGroupSize)
-	uncapped.shrink(m.getMinSuccessorSize())
-	m.lacksCandidates = uncapped.unfilled != 0
+	p := m.newPlanner()
+	list, proposal := p.List, p.BuildMemberProposal()
+	uncapped := p.AssignAllSlots(proposal)
+	m.lacksCandidates = uncapped.Unfilled != 0
+	p.LacksCandidates = m.lacksCandidates
 	m.reviewOutage()
 	if len(m.successors) > 0 && !m.stalled {
 		return
 	}
-	transition := m.chooseTransition()
+	transition := p.ChooseTransition()
 	hasTransition := transition != message.TransitionMembers
 	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.yielded == nil && !m.hasManyMoves(proposal.Moves) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
@@ -61,11 +58,11 @@ func (m *membership) reviewPlan() {
 	var haveAnswered bool
 	// Each half of a split gets its own candidates, so a copy of the whole range would be wasted.
 	if transition != message.TransitionSplit || m.stalled {
-		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.chosen)
+		laggingCount, haveAnswered = m.inviteCandidates(list, proposal, uncapped.Chosen)
 	}
-	next, now := uncapped.next, m.env.Now()
+	next, now := uncapped.Next, m.env.Now()
 	// A few new addresses need no epoch. Failures were batched before they were reported.
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.chosen) > 0 || m.hasManyMoves(proposal.Moves)
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.Chosen) > 0 || m.hasManyMoves(proposal.Moves)
 	// A new epoch makes an order void that came too late.
 	isUrgent = isUrgent || m.ordered != nil
 	if !hasTransition && !isUrgent || m.isProofFull() {
@@ -77,10 +74,10 @@ func (m *membership) reviewPlan() {
 	}
 	// The last quarter of the learners can catch up as members. A candidate that has not answered
 	// may have failed, and would take its slot as a vacancy.
-	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.chosen)
+	areCopied := haveAnswered && 4*laggingCount <= len(uncapped.Chosen)
 	timeout := m.timing.batch
 	switch {
-	case m.isSlackLow(proposal.Vacant|m.detector.ListUnresponsive(m.config)) && len(uncapped.chosen) > 0:
+	case m.isSlackLow(proposal.Vacant|m.detector.ListUnresponsive(m.config)) && len(uncapped.Chosen) > 0:
 		// The learners copy no faster for waiting, and more members may fail. Under load, a vacancy lags far behind its failure.
 		areCopied, timeout = haveAnswered, m.timing.repair
 	case m.config.IsListExhausted() && !next.IsListExhausted():
@@ -97,7 +94,7 @@ func (m *membership) reviewPlan() {
 		m.scheduleTick(m.timing.overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
 		m.scheduleTick(m.timing.debounce)
-	case !hasTransition && !haveAnswered && m.isSkippingCandidates() && (!m.hasManyVacancies(proposal) || m.countAnswered(uncapped.chosen) == 0):
+	case !hasTransition && !haveAnswered && m.isSkippingCandidates() && (!m.hasManyVacancies(proposal) || m.newPlanner().CountAnswered(uncapped.Chosen) == 0):
 		// The timeout would give slots, also those of running members, to candidates that have left.
 		m.scheduleTick(m.timing.overdue)
 	case hasTransition || areCopied || remaining <= 0:
@@ -121,7 +118,7 @@ func (m *membership) followsSlowHandoff() bool {
 // for a limited time, because accusations may be false.
 func (m *membership) expectsVacancies(proposal *message.Proposal) bool {
 	isRecent := m.env.Now()-m.pendingSince < 2*m.timing.probe+m.timing.tick && !m.hasManyVacancies(proposal) && !m.config.IsListExhausted()
-	return m.watcher.IsSearching() || isRecent && m.listAccused()&^proposal.Vacant != 0
+	return m.watcher.IsSearching() || isRecent && m.getReports().ListAccused()&^proposal.Vacant != 0
 }
 
 func (m *membership) hasManyVacancies(proposal *message.Proposal) bool {
@@ -137,124 +134,4 @@ func (m *membership) isSlackLow(missing ring.Slots) bool {
 func (m *membership) isProofFull() bool {
 	stepCount := len(m.proof.Steps)
 	return stepCount >= ring.MaxProofSteps-2 || stepCount > 1 && len(wire.Encode(m.proof)) > ring.MaxProofSize
-}
-
-// buildMemberProposal returns the member changes that the reports justify.
-func (m *membership) buildMemberProposal() *message.Proposal {
-	list := m.findList()
-	return &message.Proposal{ListNumber: getListNumber(list), Vacant: m.listVacantSlots(), Skipped: m.listFailedCandidates(list), Moves: m.listMoves()}
-}
-
-// BuildProposal returns what the member proposes when no value is locked.
-func (m *membership) BuildProposal() *message.Proposal {
-	if transition := m.chooseTransition(); transition != message.TransitionMembers {
-		return &message.Proposal{Transition: transition, OpenSignature: m.openSignature}
-	}
-	proposal := m.buildMemberProposal()
-	if proposal.Vacant.Count() > m.config.FaultLimit() && !m.hasKeptMembers() {
-		// A quorum is in this round, so the reports probably date from a partition that has healed.
-		// One epoch without evictions discards them.
-		proposal.Vacant = 0
-	}
-	return proposal
-}
-
-// hasKeptMembers reports whether this epoch has the members of the previous one.
-func (m *membership) hasKeptMembers() bool {
-	return m.config.Origin == ring.OriginChange && len(m.predecessors) == 1 &&
-		slices.EqualFunc(m.predecessors[0].config.Members, m.config.Members, func(a, b ring.Member) bool { return a.ID == b.ID })
-}
-
-// chooseTransition returns the transition that precedes member changes, if there is one.
-func (m *membership) chooseTransition() message.Transition {
-	transitions := []message.Transition{message.TransitionStrictOrder, message.TransitionOrder, message.TransitionMerge, message.TransitionOpen}
-	// The change of the orderer fails its rounds while many members lack the offer or the reset.
-	if m.agreement.GetState().Round <= maxResizeRound {
-		transitions = append(transitions, message.TransitionOrderer)
-	}
-	// A resize fails its round while many members lack the order or the sibling's records.
-	// Replacements do not wait for them.
-	maxVacantCount := m.config.Size() / 8
-	if m.agreement.GetState().Round > maxResizeRound {
-		maxVacantCount = 0
-	}
-	if m.lacksCandidates || m.listVacantSlots().Count() <= maxVacantCount {
-		transitions = append(transitions, message.TransitionMergeRelease, message.TransitionAbsorb, message.TransitionSplit)
-	}
-	for _, transition := range transitions {
-		if m.allowsTransition(transition) {
-			return transition
-		}
-	}
-	return message.TransitionMembers
-}
-
-func (m *membership) allowsTransition(transition message.Transition) bool {
-	if isOrder(transition) {
-		return m.allowsOrder(transition == message.TransitionStrictOrder)
-	}
-	// From the release until the merge is active, the loss of either half stops both. With many suspects, a recovery
-	// could need colluders for its majority. The lower half makes the same test before it says that it serves.
-	if transition == message.TransitionMergeRelease && m.hasManySuspects() && m.agreement.GetState().Lock == nil {
-		return false
-	}
-	if transition == message.TransitionOpen {
-		return m.openSignature != nil
-	}
-	if transition == message.TransitionOrderer {
-		return m.deriveOrdererChange() != nil
-	}
-	return m.allowsResize(transition)
-}
-
-// DeriveSuccessor returns the configuration that proposal stands for, or nil if the member
-// lacks the inputs. For a split it returns the lower half.
-func (m *membership) DeriveSuccessor(proposal *message.Proposal) *ring.Config {
-	switch proposal.Transition {
-	case message.TransitionMembers:
-		list := m.findList()
-		isOutside := func(move ring.Move) bool { return int(move.Slot) >= m.config.Size() }
-		if proposal.ListNumber != getListNumber(list) || proposal.Vacant&^m.config.AllSlots() != 0 || slices.ContainsFunc(proposal.Moves, isOutside) {
-			return nil
-		}
-		return DeriveMembers(m.config, list, proposal, m.getMinSuccessorSize())
-	case message.TransitionOrder, message.TransitionStrictOrder:
-		return m.deriveOrder(proposal.Transition == message.TransitionStrictOrder)
-	case message.TransitionOpen:
-		return m.deriveOpen(proposal)
-	case message.TransitionOrderer:
-		return m.deriveOrdererChange()
-	default:
-		return m.deriveResize(proposal.Transition)
-	}
-}
-
-// IsJustified reports whether the signed reports, the list and the other local evidence
-// support every part of proposal.
-func (m *membership) IsJustified(proposal *message.Proposal) bool {
-	if !m.isActive() && !isOrder(proposal.Transition) {
-		return false
-	}
-	if proposal.Transition == message.TransitionOpen {
-		return m.isOpenSignature(proposal.OpenSignature)
-	}
-	if proposal.Transition != message.TransitionMembers {
-		return m.allowsTransition(proposal.Transition)
-	}
-	supported := m.buildMemberProposal()
-	isReported := proposal.Vacant&^supported.Vacant == 0 && isSubset(proposal.Skipped, supported.Skipped) && isSubset(proposal.Moves, supported.Moves)
-	return isReported && m.keepsRunningMajority(assignEpochSlots(m.config, m.findList(), proposal, m.getMinSuccessorSize()))
-}
-
-func (m *membership) getMinSuccessorSize() int { return m.network.GetMinSuccessorSize(m.config) }
-
-// keepsRunningMajority reports whether a majority of the successor in filled is known to run. Without one, it could neither
-// take over nor be recovered. A decision shows only that a quorum runs, and the members that leave may be part of that.
-func (m *membership) keepsRunningMajority(filled *assignment) bool {
-	leaving := listNewcomers(filled.next, m.config) &^ m.detector.ListSuspects(m.config)
-	return m.config.Quorum()-leaving.Count()+m.countAnswered(filled.chosen) >= filled.next.Majority()
-}
-
-func isSubset[T comparable](subset, superset []T) bool {
-	return !slices.ContainsFunc(subset, func(element T) bool { return !slices.Contains(superset, element) })
 }

@@ -103,7 +103,7 @@ func (m *membership) isRequestAsGoodAs(next *ring.Config) bool {
 		return false
 	}
 	requested := m.request.Config
-	for slot := range m.listVacantSlots().All() {
+	for slot := range m.getReports().ListVacant().All() {
 		if id := m.config.Members[slot].ID; requested.FindSlot(id) >= 0 && next.FindSlot(id) < 0 {
 			return false
 		}

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"slices"
 
-	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/planner"
 )
 
 // listRecoveryPredecessors returns this configuration and every known one that might serve
@@ -129,110 +129,38 @@ func (m *membership) findRepeatablePlan() *ring.Succession {
 	return &m.promised.describe().Succession
 }
 
-// buildRecoveryPlan derives the successor from the reports, so that the survivors converge on
-// one. It returns nil if the member must not sign it.
-//
-// Every later recovery needs a majority of an ordered successor too (spec/ordered_successor.pml). So the
-// plan keeps every member that is not vacant, and has a majority for as long as those are one.
+// buildRecoveryPlan returns the plan that the member may sign, or nil.
 func (m *membership) buildRecoveryPlan() *ring.Succession {
 	if plan := m.findRepeatablePlan(); plan != nil {
 		return plan
 	}
-	next, maySign := m.draftRecovery()
-	chain, voidOrders := m.listRecoveryPredecessors(), m.listVoidOrders()
-	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
-		voidOrders = append(voidOrders, m.ordered.hash)
-	}
+	chain := m.listRecoveryPredecessors()
 	// A plan that replaces a decided merge must also replace its other half.
 	isIncomplete := func(v *view) bool {
 		return v.config.Origin == ring.OriginMerge && slices.Contains(m.successors, v) && !v.isComplete()
 	}
-	if !maySign || max(len(chain), len(voidOrders)) > ring.MaxPredecessors || slices.ContainsFunc(chain, isIncomplete) {
+	if slices.ContainsFunc(chain, isIncomplete) {
 		return nil
 	}
-	next.Origin, next.Predecessors = ring.OriginRecovery, nil
-	for _, v := range chain {
-		next.Predecessors = append(next.Predecessors, v.hash)
-		next.ListNumber = max(next.ListNumber, v.config.ListNumber)
-		next.SetLoading(next.IsLoading() && v.config.IsLoading())
-		if v.config.Prefix.Covers(next.Prefix) {
-			next.Prefix, next.MergePrepared, next.SplitEpochs = v.config.Prefix, v.config.MergePrepared, v.config.SplitEpochs
-		}
+	history := planner.History{
+		Predecessors: describePredecessors(chain), Successors: listConfigs(m.successors), VoidOrders: m.listVoidOrders(),
 	}
-	// The plan also outranks the merges and orders that it leaves out.
-	for _, v := range slices.Concat(chain, m.successors, []*view{m.promised, m.ordered}) {
+	for _, v := range []*view{m.promised, m.ordered} {
 		if v != nil {
-			next.Generation, next.Epoch = max(next.Generation, v.config.ReservedGeneration()+1), max(next.Epoch, v.config.Epoch+1)
+			history.Successors = append(history.Successors, v.config)
 		}
 	}
-	next.SetReservedGeneration(0)
-	next.SetVoidOrders(voidOrders)
-	if slices.ContainsFunc(chain, func(v *view) bool { return !next.Prefix.Covers(v.config.Prefix) }) {
-		widenToParent(next)
+	if m.ordered != nil && !m.isVoid(m.ordered) && !slices.Contains(chain, m.ordered) {
+		history.VoidOrders = append(history.VoidOrders, m.ordered.hash)
 	}
-	next.Order = findSource(chain, func(v *view) bool { return v.config.Prefix.Contains(next.Prefix.FirstKey()) }).findLatestOrder()
-	next.InheritOrderer(findSource(chain, func(v *view) bool { return v.config.Prefix.NextKey() == next.Prefix.NextKey() }).config)
-	return &ring.Succession{Config: next, Predecessors: listConfigs(chain)}
+	return m.newPlanner().BuildRecoveryPlan(history)
 }
 
-// draftRecovery returns a successor with the members of a recovery, and whether the member may sign it. Every later recovery
-// needs a majority of that successor too. So a quorum of it must run, and each signer keeps its slot or has a running replacement.
-func (m *membership) draftRecovery() (next *ring.Config, maySign bool) {
-	proposal, failed := m.buildMemberProposal(), m.listFailedSlots()
-	filled := m.assignRecoverySlots(proposal)
-	lacksSigners := filled.next.Size() < m.config.Size() && m.config.Size()-proposal.Vacant.Count() < m.config.Majority()
-	if failed.Count() > m.config.FaultLimit() && (lacksSigners || filled.unfilled.Count() > filled.next.FaultLimit()) {
-		// Members that resign serve until they are replaced, and the recovery cannot do without them.
-		proposal.Vacant = failed
-		filled = m.assignRecoverySlots(proposal)
+func describePredecessors(views []*view) (predecessors []planner.Predecessor) {
+	for _, v := range views {
+		predecessors = append(predecessors, planner.Predecessor{Config: v.config, IsProven: v.proof != nil, LatestOrder: v.findLatestOrder()})
 	}
-	isReplaced := m.countAnswered(filled.findReplacement(m.slot)) > 0
-	runningCount := m.config.Size() - (proposal.Vacant | m.detector.ListSuspects(m.config)).Count() + m.countAnswered(filled.chosen)
-	return filled.next, !failed.Has(m.slot) && (filled.next.FindSlot(m.key.ID()) >= 0 || isReplaced) && runningCount >= filled.next.Quorum()
-}
-
-// assignRecoverySlots fills all vacant slots, and shrinks the group if it may and would have no quorum otherwise.
-func (m *membership) assignRecoverySlots(proposal *message.Proposal) *assignment {
-	list := m.findList()
-	filled := fillVacancies(m.config, list, proposal, ring.MaxGroupSize)
-	// A successor that has reached the minimum size may have served already.
-	largest := slices.MaxFunc(append(m.listRecoveryPredecessors(), m.view), func(a, b *view) int {
-		return a.config.Size() - b.config.Size()
-	}).config
-	minSize := m.network.GetMinSuccessorSize(largest)
-	if list != nil && minSize > m.config.Size() {
-		filled.grow(m.config)
-	}
-	for _, member := range largest.Members {
-		// Without candidates, the slots stay with their members, whether those run or not.
-		if filled.next.Size() < minSize && filled.next.FindSlot(member.ID) < 0 {
-			filled.next.Members = append(filled.next.Members, member)
-		}
-	}
-	// A single group need not wait for a list that lets it shrink.
-	mayShrink := m.config.Prefix.Length == 0 || list != nil && int(list.Size) < m.config.Size()
-	if mayShrink && filled.unfilled.Count() > m.config.FaultLimit() {
-		survivorCount := m.config.Size() - proposal.Vacant.Count()
-		filled.removeUnfilled(max(minSize, m.config.MinRecoverySize(survivorCount)))
-	}
-	return filled
-}
-
-// findSource returns the newest configuration in chain, which is in ascending order, for which holdsKey is true. A
-// recovery inherits its Order and its Orderer from such a one. An unproven recovery has only copied those, possibly
-// before a lower configuration in chain decided others, so it comes last. Without any, the configuration is empty.
-func findSource(chain []*view, holdsKey func(*view) bool) *view {
-	source, copied := (*view)(nil), &view{config: new(ring.Config)}
-	for _, v := range chain {
-		switch {
-		case !holdsKey(v):
-		case v.config.Origin == ring.OriginRecovery && v.proof == nil:
-			copied = v
-		default:
-			source = v
-		}
-	}
-	return cmp.Or(source, copied)
+	return predecessors
 }
 
 // inheritRecoveryPlans keeps the plans that were requested during the handoff. The arbiter may

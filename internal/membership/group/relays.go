@@ -21,16 +21,6 @@ type contactState struct {
 	relaysPingedAt time.Duration
 }
 
-// listMoves returns the endpoints that members have reported for themselves, and that the configuration lacks.
-func (m *membership) listMoves() (moves []ring.Move) {
-	for statement := range m.pool.All(ring.ClaimReport) {
-		if endpoint := statement.Report.Endpoint; endpoint != m.config.Members[statement.Slot].Endpoint() {
-			moves = append(moves, ring.Move{Slot: statement.Slot, Endpoint: endpoint})
-		}
-	}
-	return moves
-}
-
 // getMember returns the holder of slot at its latest endpoint.
 func (m *membership) getMember(slot int) ring.Member {
 	if index := slices.IndexFunc(m.moves, func(move ring.Move) bool { return int(move.Slot) == slot }); index >= 0 {
@@ -42,7 +32,7 @@ func (m *membership) getMember(slot int) ring.Member {
 // reviewContacts keeps the members connected without an epoch, and publishes the changes beside the route. While the
 // relays of the configuration are few or mostly gone, every member pings the same standby relays, which can then reach it.
 func (m *membership) reviewContacts() {
-	m.moves = m.listMoves()
+	m.moves = m.getReports().ListMoves()
 	certified, suspects := m.config.AppendRelays(nil), m.detector.ListSuspects(m.config)
 	var running, standby []ring.Member
 	for _, relay := range certified {

@@ -11,69 +11,6 @@ import (
 // reportBurst is the number of ticks by which the reports of a member may exceed their rate.
 const reportBurst = 2
 
-// tallySuspects returns the members that at least threshold of reporters accuse.
-func (m *membership) tallySuspects(reporters ring.Slots, threshold int) (accused ring.Slots) {
-	var counts [ring.MaxGroupSize]int
-	for reporter := range (reporters & m.pool.ListPresent(ring.ClaimReport)).All() {
-		for slot := range (m.pool.Get(ring.ClaimReport, reporter).Report.Suspects & m.config.AllSlots()).All() {
-			if counts[slot]++; counts[slot] >= threshold {
-				accused = accused.With(slot)
-			}
-		}
-	}
-	return accused
-}
-
-// listMassAccusers returns the other members whose reports accuse this one among more than FaultLimit.
-// They have no quorum and receive nothing from it, although their own datagrams may arrive.
-func (m *membership) listMassAccusers() ring.Slots {
-	return m.filterReporters(func(r *ring.Report) bool {
-		return r.Suspects.Has(m.slot) && r.Suspects.Count() > m.config.FaultLimit()
-	}).Without(m.slot)
-}
-
-// listCountedReporters returns the members whose reports choose vacancies and candidates. It omits those
-// that may be on another side of a partition: their reports can be relayed, and accuse all of this side.
-func (m *membership) listCountedReporters() ring.Slots {
-	reporters := m.config.AllSlots() &^ m.listMassAccusers()
-	if suspects := m.detector.ListSuspects(m.config); suspects.Count() > m.config.FaultLimit() {
-		reporters &^= suspects
-	}
-	return reporters
-}
-
-// listFailedSlots returns the members that enough reports accuse.
-func (m *membership) listFailedSlots() ring.Slots {
-	return m.tallySuspects(m.listCountedReporters(), m.getReportThreshold())
-}
-
-// listVacantSlots returns the members that have failed or resigned.
-func (m *membership) listVacantSlots() ring.Slots { return m.listFailedSlots() | m.listResignedSlots() }
-
-// listFailedCandidates returns the candidates of list that enough reports name as failed.
-func (m *membership) listFailedCandidates(list *ring.CandidateList) (failed []uint16) {
-	if list == nil {
-		return nil
-	}
-	reporters := make([]ring.Slots, len(list.Candidates))
-	for statement := range m.pool.All(ring.ClaimReport) {
-		if statement.Report.ListNumber == getListNumber(list) {
-			for _, index := range statement.Report.FailedCandidates {
-				if int(index) < len(reporters) {
-					reporters[index] = reporters[index].With(int(statement.Slot))
-				}
-			}
-		}
-	}
-	threshold, counted := m.getReportThreshold(), m.listCountedReporters()
-	for index, slots := range reporters {
-		if (slots & counted).Count() >= threshold {
-			failed = append(failed, uint16(index))
-		}
-	}
-	return failed
-}
-
 // publishReport pushes the member's view if it differs from the last report, or from what the
 // configuration already implies.
 func (m *membership) publishReport() {
@@ -87,7 +24,7 @@ func (m *membership) publishReport() {
 	}
 	report := &ring.Report{
 		Suspects:         m.listReportedSuspects(),
-		ListNumber:       max(m.config.ListNumber, getListNumber(m.findList())),
+		ListNumber:       max(m.config.ListNumber, m.findList().GetNumber()),
 		FailedCandidates: m.listCandidates((*candidateState).hasFailed),
 		Endpoint:         self.Endpoint(),
 		Stall:            m.stall,
@@ -137,7 +74,7 @@ func (m *membership) publishReport() {
 func (m *membership) listReportedSuspects() ring.Slots {
 	suspects, batchSize := m.detector.ListSuspects(m.config)&^m.listDeferredSuspects()&^m.awaited, detector.GetBatchSize(m.config)
 	own := m.pool.Get(ring.ClaimReport, m.slot)
-	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.listAccused() != 0
+	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.getReports().ListAccused() != 0
 	// After a mass failure, some of its victims are found late, and some were candidates.
 	followsMassFailure := m.env.Now()-m.createdAt < 2*m.timing.batch && m.listNewMembers().Count() > 2*batchSize
 	if isEpochComing || followsMassFailure || suspects.Count() >= batchSize || m.detector.ListOldSuspects(m.config, m.timing.vacancy) != 0 {
@@ -146,43 +83,29 @@ func (m *membership) listReportedSuspects() ring.Slots {
 	return 0
 }
 
-// hasManySuspects reports whether more than half of the slack is gone.
-func (m *membership) hasManySuspects() bool {
-	return 2*m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
-}
-
 // isReportOpen reports whether the member's own report has yet to take effect. A resignation needs no other
 // signer, so only the next epoch shows that it has arrived. A new address is repeated for some heartbeats.
 func (m *membership) isReportOpen(own *ring.Report) bool {
 	hasMoved := own.Endpoint.Address != m.config.Members[m.slot].Address && m.env.Now()-m.reportedAt < 3*m.timing.heartbeat
 	isAboutItself := own.Suspects.Has(m.slot) || hasMoved
-	return isAboutItself || own.Suspects&^m.listVacantSlots() != 0 || !isSubset(own.FailedCandidates, m.listFailedCandidates(m.findList()))
+	return isAboutItself || !m.getReports().HasTakenEffect(own, m.findList())
 }
 
 // listAdvertisers returns the members that report the member's list, if that is newer than the configuration's.
 func (m *membership) listAdvertisers() ring.Slots {
-	listNumber := getListNumber(m.findList())
-	return m.filterReporters(func(r *ring.Report) bool { return r.ListNumber == listNumber && listNumber > m.config.ListNumber })
-}
-
-// filterReporters returns the members whose report satisfies condition.
-func (m *membership) filterReporters(condition func(*ring.Report) bool) (reporters ring.Slots) {
-	for statement := range m.pool.All(ring.ClaimReport) {
-		if condition(statement.Report) {
-			reporters = reporters.With(int(statement.Slot))
-		}
-	}
-	return reporters
+	listNumber := m.findList().GetNumber()
+	return m.getReports().ListReporters(func(r *ring.Report) bool { return r.ListNumber == listNumber && listNumber > m.config.ListNumber })
 }
 
 // SummarizeReports implements gossip.Host. While the quorum is in danger, every report counts.
 func (m *membership) SummarizeReports() (summary uint64) {
-	proposal, all, monitorCount := m.buildMemberProposal(), m.config.AllSlots(), m.config.Monitors().Count()
+	reports, all, monitorCount := m.getReports(), m.config.AllSlots(), m.config.Monitors().Count()
 	conclusions := []uint64{
-		uint64(m.listAccused()), uint64(m.tallySuspects(all, 1+2*monitorCount/3)), uint64(proposal.Vacant),
-		uint64(len(proposal.Skipped)), uint64(len(proposal.Moves)), uint64(bits.Len(uint(min(m.listAdvertisers().Count(), 1+monitorCount/2)))),
+		uint64(reports.ListAccused()), uint64(reports.TallySuspects(all, 1+2*monitorCount/3)), uint64(reports.ListVacant()),
+		uint64(len(reports.ListFailedCandidates(m.findList()))), uint64(len(reports.ListMoves())),
+		uint64(bits.Len(uint(min(m.listAdvertisers().Count(), 1+monitorCount/2)))),
 	}
-	if m.stalled || m.hasManySuspects() {
+	if m.stalled || reports.HasManySuspects() {
 		for statement := range m.pool.All(ring.ClaimReport) {
 			conclusions = append(conclusions, statement.Round)
 		}

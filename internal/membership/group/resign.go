@@ -96,13 +96,3 @@ func (m *membership) addResignation(report *ring.Report) {
 		report.Stall = nil
 	}
 }
-
-// listResignedSlots returns the members whose latest reports accuse themselves.
-func (m *membership) listResignedSlots() (resigned ring.Slots) {
-	for statement := range m.pool.All(ring.ClaimReport) {
-		if slot := int(statement.Slot); statement.Report.Suspects.Has(slot) {
-			resigned = resigned.With(slot)
-		}
-	}
-	return resigned
-}

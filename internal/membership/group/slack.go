@@ -6,7 +6,7 @@ import "slices"
 // missing, the cause is more likely the load, and shorter timeouts would add to it.
 func (t relayingTransport) IsUrgent() bool {
 	return slices.ContainsFunc(t.manager.memberships, func(m *membership) bool {
-		missing := m.listVacantSlots() | m.detector.ListUnresponsive(m.config)
+		missing := m.getReports().ListVacant() | m.detector.ListUnresponsive(m.config)
 		return !m.isReplaced() && m.isSlackLow(missing) && 2*missing.Count() <= m.config.Size()
 	})
 }

@@ -28,19 +28,10 @@ func (s *services) trackCondition(since *time.Duration, holds bool) {
 	}
 }
 
-// getReportThreshold returns the number of reports that make a slot vacant or skip a candidate. It is
-// a majority, unless the quorum has long been lost: fewer members may be left to plan a recovery.
-func (m *membership) getReportThreshold() int {
-	if m.isolatedAt != 0 && m.env.Now()-m.isolatedAt > m.timing.batch {
-		return m.config.MinPromises()
-	}
-	return m.config.Majority()
-}
-
 // detectStall reports whether the group cannot complete its work. Colluders answer probes, so
 // an agreement or handoff that takes too long counts as well as missing members.
 func (m *membership) detectStall() bool {
-	now, vacantCount := m.env.Now(), m.listVacantSlots().Count()
+	now, vacantCount := m.env.Now(), m.getReports().ListVacant().Count()
 	// With half of the slack gone, colluders may be part of every quorum, and reads may be failing.
 	isDepleted := 2*vacantCount > m.config.FaultLimit() && m.isBusy()
 	m.trackCondition(&m.quorumLostAt, vacantCount > m.config.FaultLimit())
@@ -95,8 +86,9 @@ func (m *membership) hasConfirmedQuorumLoss() bool {
 
 // haveCandidatesAnswered reports whether a recovery would give too few slots to silent candidates to need another epoch.
 func (m *membership) haveCandidatesAnswered() bool {
-	chosen := m.assignRecoverySlots(m.buildMemberProposal()).chosen
-	return len(chosen)-m.countAnswered(chosen) < detector.GetBatchSize(m.config)
+	p := m.newPlanner()
+	chosen := p.AssignRecoverySlots(p.BuildMemberProposal(), describePredecessors(m.listRecoveryPredecessors())).Chosen
+	return len(chosen)-p.CountAnswered(chosen) < detector.GetBatchSize(m.config)
 }
 
 // lacksSources reports whether the member, which holds the range, is not yet ready in its successor.

@@ -74,7 +74,7 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 		})
 	}
 	// It waits a while for all members but those that the plan has evicted.
-	threshold, keptCount := m.order.Threshold(predecessor.config), m.config.Size()-listNewcomers(predecessor.config, m.config).Count()
+	threshold, keptCount := m.order.Threshold(predecessor.config), m.config.Size()-m.config.ListAbsentFrom(predecessor.config).Count()
 	var compared ring.Slots
 	merge := statesync.Merge{
 		Sources: predecessor.config, BuildScope: buildScope, Prefix: m.config.Prefix,
@@ -106,7 +106,7 @@ func (m *membership) listLateMerges() []statesync.Merge {
 		return merges
 	}
 	if stalled := m.predecessors[0].config; m.order.Threshold(stalled) < stalled.Majority() {
-		merge.Excluded, merge.Threshold = listNewcomers(stalled, m.config), m.order.Threshold(stalled)/2+1
+		merge.Excluded, merge.Threshold = m.config.ListAbsentFrom(stalled), m.order.Threshold(stalled)/2+1
 		merge.SpareCount, merge.IsUnlimited = m.config.Size()-merge.Excluded.Count()-merge.Threshold, true
 		merges = append(merges, merge)
 	}

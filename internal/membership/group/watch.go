@@ -10,11 +10,11 @@ import (
 
 // watchMembers passes the accusations in the reports to the failure detector.
 func (m *membership) watchMembers() {
-	if accusers := m.listMassAccusers(); accusers != 0 {
+	if accusers := m.getReports().ListMassAccusers(); accusers != 0 {
 		// The reports of further members that receive nothing may be on their way.
 		m.watcher.RequireReplies(accusers | m.detector.ListSuspects(m.config))
 	}
-	monitors, accused := m.config.Monitors(), m.listAccused()
+	monitors, accused := m.config.Monitors(), m.getReports().ListAccused()
 	if 3*(monitors&m.detector.ListSuspects(m.config)).Count() > 2*monitors.Count() {
 		// Too few monitors may be left to notice silence.
 		accused = m.config.AllSlots()
@@ -23,15 +23,8 @@ func (m *membership) watchMembers() {
 		// A silent new member has probably failed as a candidate.
 		accused |= m.listNewMembers() &^ m.listHeardSince(m.config, m.createdAt)
 	}
-	confirmed := m.tallySuspects(m.config.AllSlots(), m.config.FaultLimit()+1)
+	confirmed := m.getReports().TallySuspects(m.config.AllSlots(), m.config.FaultLimit()+1)
 	m.scheduleTick(max(m.timing.debounce, m.watcher.ProbeMembers(accused, confirmed)))
-}
-
-// listAccused returns the members that as many reports accuse as a third of the running monitors,
-// which is more than the colluders normally hold. A report that accuses the member itself does not count.
-func (m *membership) listAccused() ring.Slots {
-	credible := m.filterReporters(func(r *ring.Report) bool { return !r.Suspects.Has(m.slot) })
-	return m.tallySuspects(credible, max(1, (m.config.Monitors()&^m.detector.ListSuspects(m.config)).Count()/3))
 }
 
 // listNewMembers returns the members that got their slot in this epoch.
@@ -39,7 +32,7 @@ func (v *view) listNewMembers() ring.Slots {
 	if len(v.predecessors) == 0 {
 		return 0
 	}
-	return listNewcomers(v.predecessors[0].config, v.config)
+	return v.config.ListAbsentFrom(v.predecessors[0].config)
 }
 
 // listHeardSince returns the members of config from which a datagram has arrived after since.

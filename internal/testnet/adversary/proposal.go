@@ -5,7 +5,7 @@ import (
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/planner"
 )
 
 func init() {
@@ -47,7 +47,7 @@ func (c *Colluder) matchProposal(m message.Message) *proposer {
 }
 
 func (p *proposer) derive(proposal message.Proposal) *ring.Config {
-	return group.DeriveMembers(p.membership.config, p.list, &proposal, 1)
+	return planner.DeriveMembers(p.membership.config, p.list, &proposal, 1)
 }
 
 // send proposes a value regardless of any lock. evidence precedes the vote.

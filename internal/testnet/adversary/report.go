@@ -7,7 +7,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/planner"
 	"pollen.example/pollen/internal/network/rpc"
 )
 
@@ -89,7 +89,7 @@ func resignForColluder(c *Colluder) bool {
 		if list == nil || s.slot >= int(list.Size) {
 			return false
 		}
-		next := group.DeriveMembers(s.config, list, &message.Proposal{Vacant: ring.Slots(0).With(s.slot)}, 1)
+		next := planner.DeriveMembers(s.config, list, &message.Proposal{Vacant: ring.Slots(0).With(s.slot)}, 1)
 		if s.slot >= next.Size() || s.config.FindSlot(next.Members[s.slot].ID) >= 0 || !c.recognize(findCandidate(list, next.Members[s.slot].ID)) {
 			return false
 		}

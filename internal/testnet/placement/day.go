@@ -10,7 +10,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	membership "pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/planner"
 )
 
 // A step is one list interval. The day begins at the peak, after a warm-up of one term. The honest
@@ -105,11 +105,11 @@ func (m *dayModel) simulateGroup(onStep func(step int, config *ring.Config)) {
 				proposal.Skipped = append(proposal.Skipped, uint16(index))
 			}
 		}
-		config = membership.DeriveMembers(config, list, &proposal, 1)
+		config = planner.DeriveMembers(config, list, &proposal, 1)
 		onStep(step, config)
 		if step <= warmupSteps || step >= warmupSteps+m.options.OutageHours*stepsPerHour {
 			list = m.drawList(step)
-			config = membership.DeriveMembers(config, list, new(message.Proposal), 1)
+			config = planner.DeriveMembers(config, list, new(message.Proposal), 1)
 		}
 	}
 }

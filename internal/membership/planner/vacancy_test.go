@@ -1,4 +1,4 @@
-package group
+package planner
 
 import (
 	"encoding/binary"
@@ -130,19 +130,19 @@ func TestVacancyTakesItsQueueAndThenTheReserve(t *testing.T) {
 	start := uint16(list.ReserveStart())
 	proposal := &message.Proposal{Vacant: ring.Slots(0).With(3).With(5).With(20), Skipped: []uint16{start + 4}}
 	filled := assignSlots(buildGroup(64), list, proposal, 21)
-	require.Equal(t, []uint16{start, start + 8, start + 1}, filled.chosen)
-	require.EqualValues(t, 3, filled.next.ReplacementCount)
-	require.Zero(t, filled.next.ReserveCursor)
+	require.Equal(t, []uint16{start, start + 8, start + 1}, filled.Chosen)
+	require.EqualValues(t, 3, filled.Next.ReplacementCount)
+	require.Zero(t, filled.Next.ReserveCursor)
 
 	proposal.Vacant = ring.Slots(0).With(6).With(7).With(60)
-	filled = assignSlots(filled.next, list, proposal, 21)
-	require.Equal(t, []uint16{start + 12, start + 2, start + 3}, filled.chosen)
-	require.EqualValues(t, 4, filled.next.ReserveCursor)
+	filled = assignSlots(filled.Next, list, proposal, 21)
+	require.Equal(t, []uint16{start + 12, start + 2, start + 3}, filled.Chosen)
+	require.EqualValues(t, 4, filled.Next.ReserveCursor)
 }
 
 func TestVacancyTakesTheCandidateOfItsSlotIfItsTermEndsOrTheReserveIsUsedUp(t *testing.T) {
 	ending := assignSlots(buildGroup(64), buildList(11, 64, 32), &message.Proposal{Vacant: 1 << 2}, 21)
-	require.Equal(t, buildCandidateID(2*ring.CandidatesPerSlot), ending.next.Members[2].ID)
+	require.Equal(t, buildCandidateID(2*ring.CandidatesPerSlot), ending.Next.Members[2].ID)
 	withoutReserve := assignSlots(buildGroup(64), buildList(10, 64, 0), &message.Proposal{Vacant: 1 << 9}, 21)
-	require.Equal(t, []uint16{9 * ring.CandidatesPerSlot}, withoutReserve.chosen)
+	require.Equal(t, []uint16{9 * ring.CandidatesPerSlot}, withoutReserve.Chosen)
 }

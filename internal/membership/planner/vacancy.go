@@ -1,4 +1,4 @@
-package group
+package planner
 
 import "pollen.example/pollen/internal/format/ring"
 
@@ -13,9 +13,9 @@ const (
 )
 
 // takeReplacement returns the candidate for the vacant slot. The next endingTermCount terms end in this epoch.
-func (a *assignment) takeReplacement(slot, endingTermCount int) (ring.Member, bool) {
-	size := a.next.Size()
-	rank := (slot + size - int(a.next.RotationCursor)%size) % size
+func (a *Assignment) takeReplacement(slot, endingTermCount int) (ring.Member, bool) {
+	size := a.Next.Size()
+	rank := (slot + size - int(a.Next.RotationCursor)%size) % size
 	if rank < endingTermCount {
 		// Otherwise a resignation would choose between two candidates for the next term.
 		return a.takeCandidate(slot)
@@ -30,11 +30,11 @@ func (a *assignment) takeReplacement(slot, endingTermCount int) (ring.Member, bo
 }
 
 // takeFromQueue returns the first available candidate of queue. The queues are interleaved at the start of the reserve.
-func (a *assignment) takeFromQueue(queue int) (ring.Member, bool) {
-	if a.next.ReserveCursor > 0 {
+func (a *Assignment) takeFromQueue(queue int) (ring.Member, bool) {
+	if a.Next.ReserveCursor > 0 {
 		return ring.Member{}, false
 	}
-	queueCount := (a.next.Size() + slotsPerQueue - 1) / slotsPerQueue
+	queueCount := (a.Next.Size() + slotsPerQueue - 1) / slotsPerQueue
 	end := min(a.list.ReserveStart()+queueCount*queueLength, len(a.list.Candidates))
 	for index := a.list.ReserveStart() + queue; index < end; index += queueCount {
 		if member, taken := a.take(index); taken {

@@ -1,4 +1,4 @@
-package group
+package planner
 
 import (
 	"testing"
@@ -38,7 +38,8 @@ func TestGroupChangesItsOrdererOnlyIfItShouldNameAnother(t *testing.T) {
 		if test.named != nil {
 			current.SetOrderer(*test.named)
 		}
-		next := deriveOrdererChange(current, &ring.Network{Resets: test.resets}, test.offered)
+		p := &Planner{Reports: Reports{Config: current}, Network: &ring.Network{Resets: test.resets}, OfferedStore: test.offered}
+		next := p.deriveOrdererChange()
 		require.Equal(t, test.expected != nil, next != nil, name)
 		if next != nil {
 			actual, _ := next.Orderer()

@@ -1,4 +1,4 @@
-package group
+package planner
 
 import (
 	"math/rand/v2"
@@ -31,17 +31,17 @@ func TestVacancyStaysUnfilledOnlyIfTheReserveHasNoCandidateLeft(t *testing.T) {
 			}
 		}
 		filled := fillVacancies(config, list, proposal, ring.MaxGroupSize)
-		require.Equal(t, proposal.Vacant, filled.replaced|filled.unfilled)
-		require.NoError(t, wire.Decode(wire.Encode(filled.next), new(ring.Config)), "the members must be distinct")
+		require.Equal(t, proposal.Vacant, filled.replaced|filled.Unfilled)
+		require.NoError(t, wire.Decode(wire.Encode(filled.Next), new(ring.Config)), "the members must be distinct")
 		for _, index := range proposal.Skipped {
 			id := list.Candidates[index].ID
-			require.Equal(t, config.FindSlot(id) >= 0 && filled.next.FindSlot(id) >= 0, filled.next.FindSlot(id) >= 0)
+			require.Equal(t, config.FindSlot(id) >= 0 && filled.Next.FindSlot(id) >= 0, filled.Next.FindSlot(id) >= 0)
 		}
-		if filled.unfilled != 0 {
+		if filled.Unfilled != 0 {
 			_, hasCandidate := filled.takeFromReserve()
 			require.False(t, hasCandidate)
 		}
 		slices.Reverse(proposal.Skipped)
-		require.Equal(t, filled.next, fillVacancies(config, list, proposal, ring.MaxGroupSize).next)
+		require.Equal(t, filled.Next, fillVacancies(config, list, proposal, ring.MaxGroupSize).Next)
 	}
 }

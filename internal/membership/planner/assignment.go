@@ -1,4 +1,4 @@
-package group
+package planner
 
 import (
 	"slices"
@@ -24,59 +24,59 @@ func draftSuccessor(current *ring.Config) *ring.Config {
 func DeriveMembers(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *ring.Config {
 	a := assignEpochSlots(current, list, proposal, minSize)
 	a.selectRelays()
-	return a.next
+	return a.Next
 }
 
-func assignEpochSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *assignment {
+func assignEpochSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, minSize int) *Assignment {
 	replacementLimit := max(1, current.FaultLimit())
 	a := assignSlots(current, list, proposal, replacementLimit)
 	a.shrink(max(minSize, current.Size()-replacementLimit))
 	return a
 }
 
-// assignment fills slots from a candidate list. It is a pure function of its inputs, so every
+// Assignment fills slots from a candidate list. It is a pure function of its inputs, so every
 // member derives the same configuration from a proposal.
-type assignment struct {
-	next *ring.Config
-	// chosen holds the list indexes of the candidates that got a slot.
-	chosen []uint16
-	// unfilled holds the vacant slots for which the list has no candidate, and replaced those that got one.
-	unfilled, replaced ring.Slots
+type Assignment struct {
+	Next *ring.Config
+	// Chosen holds the list indexes of the candidates that got a slot.
+	Chosen []uint16
+	// Unfilled holds the vacant slots for which the list has no candidate, and replaced those that got one.
+	Unfilled, replaced ring.Slots
 
 	list     *ring.CandidateList
 	excluded map[identity.ID]bool
 }
 
 // selectRelays completes the relays of the successor, whose members are final.
-func (a *assignment) selectRelays() {
+func (a *Assignment) selectRelays() {
 	var candidates []ring.Contact
 	if a.list != nil {
 		candidates = a.list.Candidates
 	}
-	a.next.SetOutsideRelays(candidates)
+	a.Next.SetOutsideRelays(candidates)
 }
 
 // assignSlots applies proposal to current, replacing at most replacementLimit members and removing no slot.
 // list is the list that the proposal names, or nil.
-func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
+func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *Assignment {
 	a := fillVacancies(current, list, proposal, replacementLimit)
 	if list != nil {
 		// Growth comes first, or a rotation could take its only candidate. An added slot is no replacement.
 		a.grow(current)
-		addedCount := a.next.Size() - current.Size()
+		addedCount := a.Next.Size() - current.Size()
 		a.rotate(current.Size(), proposal.Vacant, countEndingTerms(current, list), replacementLimit+addedCount)
 	}
 	return a
 }
 
 // fillVacancies is assignSlots without ending a term or changing the size.
-func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *assignment {
-	a := &assignment{next: draftSuccessor(current), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
+func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *Assignment {
+	a := &Assignment{Next: draftSuccessor(current), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
 	for _, move := range proposal.Moves {
-		a.next.Members[move.Slot] = ring.NewMember(current.Members[move.Slot].ID, move.Endpoint)
+		a.Next.Members[move.Slot] = ring.NewMember(current.Members[move.Slot].ID, move.Endpoint)
 	}
 	if list == nil {
-		a.unfilled = proposal.Vacant
+		a.Unfilled = proposal.Vacant
 		return a
 	}
 	for _, member := range current.Members {
@@ -89,7 +89,7 @@ func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *mes
 	}
 	endingTermCount := countEndingTerms(current, list)
 	if endingTermCount > 0 {
-		a.next.ListNumber, a.next.ReserveCursor, a.next.ReplacementCount = list.Number, 0, 0
+		a.Next.ListNumber, a.Next.ReserveCursor, a.Next.ReplacementCount = list.Number, 0, 0
 	}
 	a.replaceVacant(proposal.Vacant, endingTermCount, replacementLimit)
 	return a
@@ -108,95 +108,104 @@ func countEndingTerms(current *ring.Config, list *ring.CandidateList) int {
 	return termCount
 }
 
-func (a *assignment) replaceVacant(vacant ring.Slots, endingTermCount, replacementLimit int) {
+func (a *Assignment) replaceVacant(vacant ring.Slots, endingTermCount, replacementLimit int) {
 	for slot := range vacant.All() {
-		if len(a.chosen) >= replacementLimit {
+		if len(a.Chosen) >= replacementLimit {
 			return
 		}
 		if member, found := a.takeReplacement(slot, endingTermCount); found {
-			a.next.Members[slot], a.replaced = member, a.replaced.With(slot)
-			a.next.ReplacementCount++
+			a.Next.Members[slot], a.replaced = member, a.replaced.With(slot)
+			a.Next.ReplacementCount++
 		} else {
-			a.unfilled = a.unfilled.With(slot)
+			a.Unfilled = a.Unfilled.With(slot)
 		}
 	}
 }
 
-// findReplacement returns the part of chosen that has filled the vacant slot, which may be empty.
-func (a *assignment) findReplacement(slot int) []uint16 {
+// findReplacement returns the part of Chosen that has filled the vacant slot, which may be empty.
+func (a *Assignment) findReplacement(slot int) []uint16 {
 	if rank := slices.Index(slices.Collect(a.replaced.All()), slot); rank >= 0 {
-		return a.chosen[rank : rank+1]
+		return a.Chosen[rank : rank+1]
 	}
 	return nil
 }
 
-// rotate ends the term of the slots at the rotation cursor, among the first size, until chosen has maxChosenCount candidates.
+// rotate ends the term of the slots at the rotation cursor, among the first size, until Chosen has maxChosenCount candidates.
 // A term belongs to its slot, so a replacement inherits what is left of it.
-func (a *assignment) rotate(size int, vacant ring.Slots, termCount, maxChosenCount int) {
+func (a *Assignment) rotate(size int, vacant ring.Slots, termCount, maxChosenCount int) {
 	for range termCount {
-		slot := int(a.next.RotationCursor) % size
+		slot := int(a.Next.RotationCursor) % size
 		if !vacant.Has(slot) {
-			if len(a.chosen) >= maxChosenCount {
+			if len(a.Chosen) >= maxChosenCount {
 				return
 			}
 			if member, found := a.takeCandidate(slot); found {
-				a.next.Members[slot] = member
+				a.Next.Members[slot] = member
 			}
 		}
-		a.next.RotationCursor = uint8((slot + 1) % size)
+		a.Next.RotationCursor = uint8((slot + 1) % size)
 	}
 }
 
 // grow adds slots up to the size in the list. A group at most doubles per epoch.
-func (a *assignment) grow(current *ring.Config) {
-	for a.next.Size() < min(int(a.list.Size), 2*current.Size()) {
-		member, found := a.takeCandidate(a.next.Size())
+func (a *Assignment) grow(current *ring.Config) {
+	for a.Next.Size() < min(int(a.list.Size), 2*current.Size()) {
+		member, found := a.takeCandidate(a.Next.Size())
 		if !found {
 			break
 		}
-		a.next.Members = append(a.next.Members, member)
+		a.Next.Members = append(a.Next.Members, member)
 	}
 }
 
 // shrink removes slots that nobody can fill, down to the size in the list or minSize.
-func (a *assignment) shrink(minSize int) {
-	if a.list != nil && a.unfilled != 0 {
+func (a *Assignment) shrink(minSize int) {
+	if a.list != nil && a.Unfilled != 0 {
 		a.removeUnfilled(max(minSize, int(a.list.Size), a.countKnownPeers()))
 	}
 }
 
 // countKnownPeers returns the number of peers that the supervisor has sampled, or that hold a filled slot. It exceeds the size
 // of a short list that comes from another side of a partition.
-func (a *assignment) countKnownPeers() int {
+func (a *Assignment) countKnownPeers() int {
 	known := map[identity.ID]bool{}
 	for _, candidate := range a.list.Candidates[:a.list.ReserveStart()] {
 		known[candidate.ID] = true
 	}
-	for slot := range (a.next.AllSlots() &^ a.unfilled).All() {
-		known[a.next.Members[slot].ID] = true
+	for slot := range (a.Next.AllSlots() &^ a.Unfilled).All() {
+		known[a.Next.Members[slot].ID] = true
 	}
 	return len(known)
 }
 
 // removeUnfilled deletes unfilled slots, the last first, until the group has minSize.
-func (a *assignment) removeUnfilled(minSize int) {
-	for _, slot := range slices.Backward(slices.Collect(a.unfilled.All())) {
-		if a.next.Size() > minSize {
-			a.next.Members = slices.Delete(a.next.Members, slot, slot+1)
-			a.unfilled = a.unfilled.Without(slot)
+func (a *Assignment) removeUnfilled(minSize int) {
+	for _, slot := range slices.Backward(slices.Collect(a.Unfilled.All())) {
+		if a.Next.Size() > minSize {
+			a.Next.Members = slices.Delete(a.Next.Members, slot, slot+1)
+			a.Unfilled = a.Unfilled.Without(slot)
 		}
 	}
 }
 
+// TakeSpareCandidates returns the list indexes of up to count further candidates of the reserve.
+func (a *Assignment) TakeSpareCandidates(count int) []uint16 {
+	chosenCount := len(a.Chosen)
+	for range count {
+		a.takeFromReserve()
+	}
+	return a.Chosen[chosenCount:]
+}
+
 // takeCandidate returns the first available candidate of slot, or else of the reserve.
-func (a *assignment) takeCandidate(slot int) (ring.Member, bool) {
+func (a *Assignment) takeCandidate(slot int) (ring.Member, bool) {
 	if member, found := a.takeFromSlot(slot); found {
 		return member, true
 	}
 	return a.takeFromReserve()
 }
 
-func (a *assignment) takeFromSlot(slot int) (ring.Member, bool) {
+func (a *Assignment) takeFromSlot(slot int) (ring.Member, bool) {
 	end := min((slot+1)*ring.CandidatesPerSlot, a.list.ReserveStart())
 	for index := slot * ring.CandidatesPerSlot; index < end; index++ {
 		if member, taken := a.take(index); taken {
@@ -206,25 +215,25 @@ func (a *assignment) takeFromSlot(slot int) (ring.Member, bool) {
 	return ring.Member{}, false
 }
 
-func (a *assignment) takeFromReserve() (ring.Member, bool) {
+func (a *Assignment) takeFromReserve() (ring.Member, bool) {
 	reserveStart := a.list.ReserveStart()
 	reserveSize := len(a.list.Candidates) - reserveStart
 	for offset := range reserveSize {
-		cursor := (int(a.next.ReserveCursor) + offset) % reserveSize
+		cursor := (int(a.Next.ReserveCursor) + offset) % reserveSize
 		if member, taken := a.take(reserveStart + cursor); taken {
-			a.next.ReserveCursor = uint16(cursor + 1)
+			a.Next.ReserveCursor = uint16(cursor + 1)
 			return member, true
 		}
 	}
 	return ring.Member{}, false
 }
 
-func (a *assignment) take(index int) (ring.Member, bool) {
+func (a *Assignment) take(index int) (ring.Member, bool) {
 	candidate := a.list.Candidates[index]
 	if a.excluded[candidate.ID] {
 		return ring.Member{}, false
 	}
 	a.excluded[candidate.ID] = true
-	a.chosen = append(a.chosen, uint16(index))
+	a.Chosen = append(a.Chosen, uint16(index))
 	return candidate.ToMember(), true
 }

@@ -1,4 +1,4 @@
-package group
+package planner
 
 import (
 	"testing"
@@ -33,8 +33,8 @@ func TestEverySlotRotatesWithinSixteenLists(t *testing.T) {
 	config := buildGroup(64)
 	for number := range uint64(ring.ListsPerTerm) {
 		filled := assignSlots(config, buildList(11+number, 64, 0), &message.Proposal{}, 21)
-		require.Len(t, filled.chosen, 4)
-		config = filled.next
+		require.Len(t, filled.Chosen, 4)
+		config = filled.Next
 	}
 	for slot, member := range config.Members {
 		require.Equal(t, buildCandidateID(slot*ring.CandidatesPerSlot), member.ID)
@@ -42,15 +42,15 @@ func TestEverySlotRotatesWithinSixteenLists(t *testing.T) {
 }
 
 func TestResignationDoesNotExtendATerm(t *testing.T) {
-	replaced := assignSlots(buildGroup(64), buildList(10, 64, 0), &message.Proposal{Vacant: 1}, 21).next
-	rotated := assignSlots(replaced, buildList(11, 64, 0), &message.Proposal{}, 21).next
+	replaced := assignSlots(buildGroup(64), buildList(10, 64, 0), &message.Proposal{Vacant: 1}, 21).Next
+	rotated := assignSlots(replaced, buildList(11, 64, 0), &message.Proposal{}, 21).Next
 	require.NotEqual(t, replaced.Members[0], rotated.Members[0])
 }
 
 func TestChangesAreCappedAndVacanciesComeFirst(t *testing.T) {
 	filled := assignSlots(buildGroup(64), buildList(11, 64, 0), &message.Proposal{Vacant: (1<<30 - 1) << 30}, 21)
-	require.Len(t, filled.chosen, 21)
-	require.Zero(t, filled.next.RotationCursor, "the skipped rotation stays due")
+	require.Len(t, filled.Chosen, 21)
+	require.Zero(t, filled.Next.RotationCursor, "the skipped rotation stays due")
 }
 
 func TestGroupShrinksOnlyToTheSizeInItsList(t *testing.T) {
@@ -76,7 +76,7 @@ func TestShortListKeepsASlotForAnOmittedMember(t *testing.T) {
 }
 
 func TestGroupAtMostDoubles(t *testing.T) {
-	require.Equal(t, 8, assignSlots(buildGroup(4), buildList(10, 64, 0), &message.Proposal{}, 1).next.Size())
+	require.Equal(t, 8, assignSlots(buildGroup(4), buildList(10, 64, 0), &message.Proposal{}, 1).Next.Size())
 }
 
 func TestOnlyCandidateGrowsTheGroupAndReplacesNobody(t *testing.T) {
@@ -98,12 +98,12 @@ func TestListOfTheParentFillsVacanciesButEndsNoTerm(t *testing.T) {
 	list := buildList(11, 64, 0)
 	list.Prefix = list.Prefix.Parent()
 	filled := assignSlots(buildGroup(64), list, &message.Proposal{Vacant: 1 << 9}, 21)
-	require.Equal(t, []uint16{18}, filled.chosen)
-	require.EqualValues(t, 10, filled.next.ListNumber)
+	require.Equal(t, []uint16{18}, filled.Chosen)
+	require.EqualValues(t, 10, filled.Next.ListNumber)
 }
 
 func TestListBeforeAnOverdueSplitEndsTwiceTheTerms(t *testing.T) {
 	list := buildList(11, 64, 0)
 	list.Resize = ring.ResizePrepare
-	require.Len(t, assignSlots(buildGroup(64), list, &message.Proposal{}, 21).chosen, 8)
+	require.Len(t, assignSlots(buildGroup(64), list, &message.Proposal{}, 21).Chosen, 8)
 }
