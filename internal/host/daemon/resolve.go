@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/netfile"
@@ -21,8 +20,6 @@ const (
 	resolutionsPerLease    = 3
 	firstResolveRetryDelay = time.Second
 	maxResolveRetryDelay   = 15 * time.Second
-	// addressTrialTime is the time that one of several addresses of the supervisor has to answer.
-	addressTrialTime = 2 * time.Second
 	// shippedHostsDelay is the time for which a start uses only the hosts of a saved update.
 	shippedHostsDelay = time.Second
 )
@@ -75,10 +72,7 @@ type addressBook struct {
 	addBootstrapPeers func([]ring.Contact)
 	// onSupervisorMoved, if set, runs when the name of a supervisor has a new address.
 	onSupervisorMoved func()
-	// supervisorAddresses are those of the host name of each supervisor. rotatedAt is when the current one was selected.
-	supervisorAddresses [ring.MaxSupervisors][]netip.AddrPort
-	rotatedAt           [ring.MaxSupervisors]time.Duration
-	cancelRotation      env.Cancel
+	selector          *addressSelector
 }
 
 // followHostNames runs until the daemon stops.
@@ -161,36 +155,14 @@ func (d *Daemon) addShippedHosts(resolver Resolver, shipped *ring.Network, saved
 
 // applyHosts keeps the previous addresses of the names that did not resolve.
 func (d *addressBook) applyHosts(hosts netfile.Hosts) {
-	for index, supervisor := range d.network.ListSupervisors() {
-		addresses := hosts.ListSupervisorAddresses(d.network, index)
-		if len(addresses) > 0 && !slices.Contains(addresses, supervisor.Address) {
-			d.network.SetSupervisorAddress(index, addresses[0])
-			if d.onSupervisorMoved != nil {
-				d.onSupervisorMoved()
-			}
-		}
-		if len(addresses) > 0 || !slices.Contains(d.supervisorAddresses[index], supervisor.Address) {
-			d.supervisorAddresses[index] = addresses
-		}
-		if len(addresses) > 1 && d.cancelRotation == nil {
-			d.cancelRotation = env.Repeat(d.loop, addressTrialTime, d.rotateSupervisorAddresses)
-		}
+	if d.selector == nil {
+		d.selector = &addressSelector{env: d.loop, transport: d.transport, network: d.network, onMoved: d.onSupervisorMoved}
+	}
+	for index := range d.network.CountSupervisors() {
+		d.selector.setAddresses(index, hosts.ListSupervisorAddresses(d.network, index))
 	}
 	if len(hosts.Bootstrap) > 0 {
 		d.network.Bootstrap = hosts.Bootstrap
 		d.addBootstrapPeers(hosts.Bootstrap)
-	}
-}
-
-// rotateSupervisorAddresses selects the next address of each supervisor whose current one was tried and has not answered.
-func (d *addressBook) rotateSupervisorAddresses() {
-	for index, supervisor := range d.network.ListSupervisors() {
-		addresses, link := d.supervisorAddresses[index], d.transport.GetLink(supervisor.ID)
-		current := slices.Index(addresses, supervisor.Address)
-		hasFailed := link.LastSent > d.rotatedAt[index] && d.isSilent(supervisor)
-		if current >= 0 && hasFailed {
-			d.network.SetSupervisorAddress(index, addresses[(current+1)%len(addresses)])
-			d.rotatedAt[index] = d.loop.Now()
-		}
 	}
 }
