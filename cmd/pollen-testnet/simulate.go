@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"os"
 
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/simulate"
 )
@@ -15,6 +17,9 @@ type simulateCommand struct {
 	scenarioArguments
 	Parallel     bool    `help:"Use several cores, for large networks. The results differ from those of a sequential run."`
 	SeedFingers  bool    `help:"Give the initial peers their fingers at genesis, for large networks."`
+	SeedRecords  bool    `help:"Put the initial records directly into the stores, for large networks."`
+	Groups       int     `placeholder:"N" help:"Number of groups at genesis, a power of two, instead of the scenario's."`
+	RentedCores  bool    `help:"Make the cores of --peers-per-core uneven rented machines, whose network stacks take time too."`
 	PeersPerCore int     `placeholder:"N" help:"Charge processor time, with N peers on each core."`
 	CPUSlowdown  float64 `name:"cpu-slowdown" default:"1" placeholder:"X" help:"Multiply the processor time of --peers-per-core."`
 }
@@ -27,8 +32,10 @@ func (c *simulateCommand) Validate() error {
 		return fmt.Errorf("--peers-per-core is %d, expected at least 1", c.PeersPerCore)
 	case math.IsNaN(c.CPUSlowdown) || c.CPUSlowdown <= 0 || c.CPUSlowdown > maxCPUSlowdown:
 		return fmt.Errorf("--cpu-slowdown is %v, expected above 0 and at most %d", c.CPUSlowdown, maxCPUSlowdown)
-	case c.CPUSlowdown != 1 && c.PeersPerCore == 0:
-		return errors.New("--cpu-slowdown requires --peers-per-core")
+	case (c.CPUSlowdown != 1 || c.RentedCores) && c.PeersPerCore == 0:
+		return errors.New("--cpu-slowdown requires --peers-per-core, and so does --rented-cores")
+	case c.Groups < 0 || c.Groups > 1<<ring.MaxDepth || bits.OnesCount(uint(c.Groups)) > 1:
+		return fmt.Errorf("--groups is %d, expected a power of two up to %d", c.Groups, 1<<ring.MaxDepth)
 	}
 	return nil
 }
@@ -38,9 +45,12 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Groups > 0 {
+		loaded.Pollen.GenesisDepth = new(bits.TrailingZeros(uint(c.Groups)))
+	}
 	backend := simulate.New(simulate.Options{
 		LogOutput: os.Stderr, LogLevel: c.LogLevel, IsParallel: c.Parallel, SeedFingers: c.SeedFingers,
-		PeersPerCore: c.PeersPerCore, CPUSlowdown: c.CPUSlowdown,
+		PeersPerCore: c.PeersPerCore, CPUSlowdown: c.CPUSlowdown, HasRentedCores: c.RentedCores, SeedRecords: c.SeedRecords,
 	})
 	err = runScenario(ctx, loaded, backend, driver.Options{Directory: c.Directory})
 	findings := backend.Findings()

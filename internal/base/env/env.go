@@ -29,8 +29,8 @@ type Env interface {
 	// GetReceiveDelay returns how long the datagram that is being handled has waited for the
 	// processor, or zero if that is unknown.
 	GetReceiveDelay() time.Duration
-	// GetProcessorUtilization returns the busy share, from 0 to 1, of the cores on which this process may run. It counts
-	// all processes, covers the last few seconds, and is zero if it is unknown.
+	// GetProcessorUtilization returns the busy share, from 0 to 1, of the cores on which this process may run, or
+	// of its event loop if that is higher. It counts all processes, and covers the last few seconds.
 	GetProcessorUtilization() float64
 	// Logger returns the structured logger of this process.
 	Logger() *slog.Logger

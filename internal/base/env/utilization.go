@@ -1,25 +1,44 @@
 package env
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// UtilizationInterval is the shortest time between two samples of a UtilizationMeter.
-const UtilizationInterval = 4 * time.Second
+const (
+	// utilizationInterval is the shortest time between two samples of a UtilizationMeter, and utilizationWindow the
+	// time constant of their average. A longer one would let all processes of a machine overshoot together.
+	utilizationInterval, utilizationWindow = 2 * time.Second, 5 * time.Second
+	// The busy level rises from 0 to 1 between these utilizations.
+	minBusyUtilization, maxBusyUtilization = 0.65, 0.9
+)
+
+// GetBusyLevel returns the share, from 0 to 1, of its optional work that a peer should leave to others. All processes of
+// a machine see the same level, so each must shed that share: a common threshold would make them oscillate together.
+func GetBusyLevel(e Env) float64 {
+	return min(max((e.GetProcessorUtilization()-minBusyUtilization)/(maxBusyUtilization-minBusyUtilization), 0), 1)
+}
 
 // UtilizationMeter derives Env.GetProcessorUtilization from a cumulative time. It needs no timer.
 type UtilizationMeter struct {
 	sampledAt, idleTime time.Duration
 	utilization         float64
+	hasAverage          bool
 }
 
-// Measure returns the busy share of the time between the two latest samples, or zero before the second. It takes a sample
+// Measure returns the exponential average of the busy share, or zero before the second sample. It takes a sample
 // if one is due. readIdleTime returns the cumulative idle time of the mean core.
 func (m *UtilizationMeter) Measure(now time.Duration, readIdleTime func() time.Duration) float64 {
-	if IsRecent(m.sampledAt, now, UtilizationInterval) {
+	if IsRecent(m.sampledAt, now, utilizationInterval) {
 		return m.utilization
 	}
-	idleTime := readIdleTime()
+	idleTime, elapsed := readIdleTime(), float64(now-m.sampledAt)
 	if m.sampledAt != 0 {
-		m.utilization = min(max(1-float64(idleTime-m.idleTime)/float64(now-m.sampledAt), 0), 1)
+		busyShare, keptShare := min(max(1-float64(idleTime-m.idleTime)/elapsed, 0), 1), 0.0
+		if m.hasAverage {
+			keptShare = math.Exp(-elapsed / float64(utilizationWindow))
+		}
+		m.utilization, m.hasAverage = busyShare+keptShare*(m.utilization-busyShare), true
 	}
 	m.sampledAt, m.idleTime = now, idleTime
 	return m.utilization

@@ -9,7 +9,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 )
 
-func TestUtilizationCoversTheLatestInterval(t *testing.T) {
+func TestUtilizationAveragesTheLatestSeconds(t *testing.T) {
 	var meter env.UtilizationMeter
 	measure := func(now, idleTime time.Duration) float64 {
 		return meter.Measure(now, func() time.Duration { return idleTime })
@@ -17,5 +17,6 @@ func TestUtilizationCoversTheLatestInterval(t *testing.T) {
 	require.Zero(t, measure(10*time.Second, time.Hour))
 	require.InDelta(t, 0.75, measure(18*time.Second, time.Hour+2*time.Second), 1e-9)
 	require.InDelta(t, 0.75, meter.Measure(19*time.Second, nil), 1e-9, "no sample is due")
-	require.Zero(t, measure(26*time.Second, 2*time.Hour), "the clock has stopped during a suspension")
+	require.InDelta(t, 0.83, measure(20*time.Second, time.Hour+2*time.Second), 0.01, "two saturated seconds")
+	require.InDelta(t, 0, measure(80*time.Second, 2*time.Hour), 0.001, "the clock has stopped during a suspension")
 }

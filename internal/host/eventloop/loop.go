@@ -119,7 +119,9 @@ type Loop struct {
 	wakeTimer WakeTimer
 	wakeAt    time.Duration
 
-	utilization env.UtilizationMeter
+	// busyTime is the sum of the elapsed times of all turns.
+	busyTime                           time.Duration
+	machineUtilization, ownUtilization env.UtilizationMeter
 }
 
 // New returns a Loop that owns socket. Timers and posted callbacks wait until Run starts.
@@ -228,7 +230,7 @@ func (l *Loop) runLockedTurn(handleEvent func() time.Duration) (isLate bool, err
 		l.batchStart = l.turnTime
 		l.requestTurn()
 	}
-	l.turnTime = 0
+	l.turnTime, l.busyTime = 0, l.busyTime+l.options.Clock.Now()-startedAt
 	return isLate, nil
 }
 
@@ -262,17 +264,6 @@ func (l *Loop) WallTime() time.Time { return l.options.Clock.WallTime().Round(0)
 
 // GetReceiveDelay implements env.Env.
 func (l *Loop) GetReceiveDelay() time.Duration { return l.receiveDelay }
-
-// GetProcessorUtilization implements env.Env.
-func (l *Loop) GetProcessorUtilization() float64 {
-	return l.utilization.Measure(l.Now(), func() time.Duration {
-		idleTime, isKnown := ReadIdleTime()
-		if !isKnown {
-			return l.Now()
-		}
-		return idleTime
-	})
-}
 
 // Random implements env.Env.
 func (l *Loop) Random() *rand.Rand { return l.random }

@@ -26,6 +26,8 @@ type MemoryDisk struct {
 	SyncDelay time.Duration
 	// Capacity limits the size of the log, in bytes. Zero means no limit.
 	Capacity int64
+	// Intern, if set, returns an immutable copy of a frame's payload, which other disks may share.
+	Intern func(payload []byte) []byte
 
 	env env.Env
 	// durable is what survives a crash, and unsynced is the commit in progress.
@@ -105,9 +107,18 @@ func (d *MemoryDisk) Commit(commit Commit, onDone func(error)) {
 
 func (d *MemoryDisk) write(offset int64, data []byte) {
 	d.Truncate(offset)
-	if len(data) > 0 {
-		d.durable.extents = append(d.durable.extents, extent{offset, bytes.Clone(data)})
+	appendExtent := func(copied []byte) {
+		if len(copied) > 0 {
+			d.durable.extents = append(d.durable.extents, extent{offset, copied})
+		}
+		offset, data = offset+int64(len(copied)), data[len(copied):]
 	}
+	for d.Intern != nil && len(data) > frameHeaderSize && int(frame(data).payloadSize()) <= len(data)-frameHeaderSize {
+		payloadSize := frame(data).payloadSize()
+		appendExtent(bytes.Clone(data[:frameHeaderSize]))
+		appendExtent(d.Intern(data[:payloadSize]))
+	}
+	appendExtent(bytes.Clone(data))
 }
 
 // After implements Disk.

@@ -20,6 +20,9 @@ const maxRoutes = 1024
 
 // Agent wraps one node.
 type Agent struct {
+	// SeedRecords, if set, replaces the write path in the preload.
+	SeedRecords func(records []*record.Record, onDone func(error))
+
 	node      *node.Node
 	setup     *driver.Setup
 	env       env.Env
@@ -125,8 +128,12 @@ func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply))
 		records = append(records, signed)
 	}
 	reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(records...)})
-	options := lookup.WriteOptions{Timeout: request.Timeout}
-	a.node.Client.Write(records, options, func(err error) { reply(describeResult(err, records...)) })
+	onDone := func(err error) { reply(describeResult(err, records...)) }
+	if a.SeedRecords != nil {
+		a.SeedRecords(records, onDone)
+		return
+	}
+	a.node.Client.Write(records, lookup.WriteOptions{Timeout: request.Timeout}, onDone)
 }
 
 func (a *Agent) getStatus() *driver.Status {

@@ -71,8 +71,8 @@ func (d *driver) requestStatus(p *process, measureResources bool, record func(*p
 
 // MachineMeter is implemented by a Backend whose processes load a real or simulated machine.
 type MachineMeter interface {
-	// MeasureMachine describes the time since its previous call.
-	MeasureMachine() MachineUsage
+	// MeasureMachines describes the time since its previous call. Only a simulation has several machines.
+	MeasureMachines() []MachineUsage
 }
 
 // MachineUsage has the fields of the same names in report.Usage.
@@ -86,10 +86,9 @@ func (d *driver) measureMachine() {
 		// The first sample ends before the measurement starts, so it is never reported.
 		elapsed := d.backend.Now() - d.machineMeasuredAt
 		d.machineMeasuredAt = d.backend.Now()
-		usage := meter.MeasureMachine()
-		if usage != (MachineUsage{}) {
+		for index, usage := range meter.MeasureMachines() {
 			d.measured.Machine = append(d.measured.Machine, report.Usage{
-				Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed,
+				SimulatedIndex: index, Midpoint: d.getTime() - elapsed/2, Elapsed: elapsed,
 				CPUShare: usage.CPUShare, BusyShare: usage.BusyShare, MemoryBytes: usage.MemoryBytes,
 			})
 		}

@@ -60,8 +60,8 @@ func (m *cpuMeter) read() cpuReading {
 	return reading
 }
 
-// MeasureMachine implements driver.MachineMeter, for the cores on which the runner may run.
-func (b *Backend) MeasureMachine() driver.MachineUsage {
+// MeasureMachines implements driver.MachineMeter, for the cores on which the runner may run.
+func (b *Backend) MeasureMachines() []driver.MachineUsage {
 	previous, current := b.meter.previous, b.meter.read()
 	b.meter.previous = current
 	capacity := float64(max(1, current.at-previous.at)) * float64(runtime.NumCPU())
@@ -72,5 +72,5 @@ func (b *Backend) MeasureMachine() driver.MachineUsage {
 	if memory, err := mem.VirtualMemory(); err == nil {
 		usage.MemoryBytes = memory.Total - memory.Available
 	}
-	return usage
+	return []driver.MachineUsage{usage}
 }

@@ -37,7 +37,7 @@ func TestMeterCountsRunningAndKilledChildren(t *testing.T) {
 func TestMachineShareFollowsGetrusage(t *testing.T) {
 	const workTime = 100 * time.Millisecond
 	var meter driver.MachineMeter = New(Options{})
-	meter.MeasureMachine()
+	meter.MeasureMachines()
 	startedAt := time.Now()
 	_, before := measureResources()
 	after := before
@@ -45,7 +45,7 @@ func TestMachineShareFollowsGetrusage(t *testing.T) {
 		_, after = measureResources()
 		require.Less(t, time.Since(startedAt), time.Minute)
 	}
-	usage := meter.MeasureMachine()
+	usage := meter.MeasureMachines()[0]
 	expectedShare := (after - before).Seconds() / time.Since(startedAt).Seconds() / float64(runtime.NumCPU())
 	assert.InEpsilon(t, expectedShare, usage.CPUShare, 0.5)
 	assert.LessOrEqual(t, usage.BusyShare, 1.0)

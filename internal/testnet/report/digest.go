@@ -26,10 +26,14 @@ type Digest struct {
 func NewDigest(s *scenario.Scenario, m *Measurements, machineIndex int) *Digest {
 	d := &Digest{
 		Counters: m.Counters, Intervals: map[selection]Interval{}, Polls: map[time.Duration]Poll{},
-		Machines: map[int][]Usage{machineIndex: m.Machine}, Memory: Histogram{}, OneSlotMemory: Histogram{}, CPU: Histogram{},
+		Machines: map[int][]Usage{}, Memory: Histogram{}, OneSlotMemory: Histogram{}, CPU: Histogram{},
 	}
 	for _, selected := range listSelections(s) {
 		d.Intervals[selected] = m.measureInterval(selected)
+	}
+	for _, usage := range m.Machine {
+		index := machineIndex + usage.SimulatedIndex
+		d.Machines[index] = append(d.Machines[index], usage)
 	}
 	for _, poll := range m.Polls {
 		d.Polls[poll.Time] = poll

@@ -12,6 +12,8 @@ const maxBusiestMachines = 5
 
 // Usage is the use of resources between two polls.
 type Usage struct {
+	// SimulatedIndex identifies one of the machines of a simulation.
+	SimulatedIndex    int
 	Midpoint, Elapsed time.Duration
 	// CPUShare is relative to all cores for a machine, and to one core for a process.
 	CPUShare float64

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -21,7 +22,7 @@ const (
 	maxCPUSlowdown    = 1000
 )
 
-// MachineOptions make the members and clients of MeasureRate share cores. journal/whole-load.md has the calibration.
+// MachineOptions make the members and clients of MeasureRate share cores. journal/cpu-model.md has the calibration.
 type MachineOptions struct {
 	// PeersPerCore is zero if computation is free.
 	PeersPerCore int `json:"peers_per_core,omitempty"`
@@ -67,19 +68,22 @@ func (s *study) startCharging(options MachineOptions, duration time.Duration) {
 	random, payload := rand.New(rand.NewPCG(s.scenario.Seed, 0)), make([]byte, backgroundBytes)
 	end := s.clock.Now() + duration
 	for index, core := range s.cores {
-		core.SetCosts(virtual.ComputeCosts(options.CPUSlowdown, index, len(s.cores)))
+		core.SetCosts(virtual.ComputeRentedCosts(options.CPUSlowdown, index, len(s.cores)))
 		for instance := range options.PeersPerCore {
 			// No link has an address of 127.0.0.0/16.
 			address := netip.AddrFrom4([4]byte{127, 0, byte(index >> 8), byte(index)})
 			host := s.clock.AddHost("background", netip.AddrPortFrom(address, uint16(instance)))
 			host.SetCore(core)
-			host.SetReceiver(func(netip.AddrPort, []byte) { host.ChargeSend() })
+			host.SetReceiver(func(netip.AddrPort, []byte) {
+				host.ChargeSend()
+				core.ForwardPacket(func() {})
+			})
 			var scheduleDatagram func()
 			scheduleDatagram = func() {
 				seconds := random.ExpFloat64() / options.BackgroundRate
 				if seconds < (end - s.clock.Now()).Seconds() {
 					s.clock.After(time.Duration(seconds*float64(time.Second)), func() {
-						host.Receive(netip.AddrPort{}, payload)
+						core.ForwardPacket(func() { host.Receive(netip.AddrPort{}, payload) })
 						scheduleDatagram()
 					})
 				}
@@ -87,6 +91,15 @@ func (s *study) startCharging(options MachineOptions, duration time.Duration) {
 			scheduleDatagram()
 		}
 	}
+}
+
+// forwardPacket passes a packet through the network stack of the machine of site.
+func (s *study) forwardPacket(site link.Site, onForwarded func()) {
+	if len(s.cores) == 0 {
+		onForwarded()
+		return
+	}
+	s.cores[site.Host%len(s.cores)].ForwardPacket(onForwarded)
 }
 
 func (s *study) listBusyTimes() (busyTimes []time.Duration) {

@@ -105,12 +105,12 @@ func TestMeasureRateSendsTheLoadThroughTheUplinks(t *testing.T) {
 func TestMeasureRateChargesCoresForLookupsAndBackground(t *testing.T) {
 	t.Parallel()
 	s, options := loadSmallCase(t)
-	options.Samples, options.MachineOptions = 1, MachineOptions{PeersPerCore: smallGroupSize, CPUSlowdown: 4}
+	options.Samples, options.MachineOptions = 1, MachineOptions{PeersPerCore: smallGroupSize, CPUSlowdown: 1}
 	calm := measureRate(t, s, options)
-	// A datagram costs a send and a receive, and at most one wake-up, a few timers and its bytes.
+	// A datagram costs what it cost the median rented machine.
 	datagramRate := float64(calm.Lookups.Datagrams) * float64(calm.Lookups.Count) / options.Duration.Seconds()
-	microseconds := float64(calm.CPUPercent.P50) / 100 * 1e6 / datagramRate / options.CPUSlowdown
-	assert.InDelta(t, 110, microseconds, 20)
+	microseconds := float64(calm.CPUPercent.P50) / 100 * 1e6 / datagramRate
+	assert.InDelta(t, 630, microseconds, 110)
 
 	options.BackgroundRate = 200
 	saturated := measureRate(t, s, options)

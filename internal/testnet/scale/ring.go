@@ -99,14 +99,18 @@ func (g *history) sendHeartbeats() {
 		return
 	}
 	g.heartbeatsSentAt = s.clock.Now()
+	for _, p := range g.members {
+		g.sendMemberHeartbeats(p)
+	}
+}
+
+func (g *history) sendMemberHeartbeats(p *peer) {
 	config := g.getProof(0).Config()
-	s.charge(nil, func() {
-		for _, p := range g.members {
-			p.ensureRunning()
-			for slot := range config.Monitors().All() {
-				if g.members[slot] != p {
-					p.node.Transport.Send(config.Contact(slot), &message.Heartbeat{})
-				}
+	g.study.charge(nil, func() {
+		p.ensureRunning()
+		for slot := range config.Monitors().All() {
+			if g.members[slot] != p {
+				p.node.Transport.Send(config.Contact(slot), &message.Heartbeat{})
 			}
 		}
 	})

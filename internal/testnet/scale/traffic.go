@@ -47,14 +47,18 @@ func (e chargingEnv) Send(to netip.AddrPort, datagram []byte) {
 	}
 	e.peer.link.SetBypass(account == nil)
 	packet, isSent := e.peer.link.Send(s.clock.Now(), to, len(datagram))
-	if isSent {
-		datagram = bytes.Clone(datagram)
-		s.clock.After(packet.ArrivesAt-s.clock.Now(), func() { s.charge(account, func() { s.deliver(packet, datagram) }) })
+	if !isSent {
+		return
 	}
+	datagram, latency := bytes.Clone(datagram), packet.ArrivesAt-s.clock.Now()
+	destination, _ := link.FindSite(packet.To)
+	deliver := func() { s.charge(account, func() { s.deliver(destination, packet, datagram) }) }
+	s.forwardPacket(e.peer.profile.Site, func() {
+		s.clock.After(latency, func() { s.forwardPacket(destination, deliver) })
+	})
 }
 
-func (s *study) deliver(packet link.Packet, datagram []byte) {
-	site, _ := link.FindSite(packet.To)
+func (s *study) deliver(site link.Site, packet link.Packet, datagram []byte) {
 	if site.Host >= len(s.peers) {
 		return
 	}

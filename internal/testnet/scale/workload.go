@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"pollen.example/pollen/internal/format/keyspace"
@@ -118,9 +119,12 @@ func (w *workload) drawKey(g *sample) keyspace.Key {
 // scheduleLoad schedules the heartbeats and the Poisson arrivals of all samples.
 func (w *workload) scheduleLoad() {
 	s, end := w.study, heartbeatLead+w.computeLoadDuration()
-	for at := heartbeatValidity; at < end; at += heartbeatValidity {
-		for _, g := range w.samples {
-			s.clock.After(at, g.sendHeartbeats)
+	phases := rand.New(rand.NewPCG(s.scenario.Seed, 1))
+	for _, g := range w.samples {
+		for _, p := range g.members {
+			for at := time.Duration(phases.Int64N(int64(heartbeatValidity))); at < end; at += heartbeatValidity {
+				s.clock.After(at, func() { g.sendMemberHeartbeats(p) })
+			}
 		}
 	}
 	for seconds := heartbeatLead.Seconds(); ; {

@@ -12,8 +12,9 @@ import (
 // processors holds the cores that the peers and clients share. It has none if computation is free.
 type processors struct {
 	cores []*virtual.Core
-	// measuredBusyTime is the sum over all cores at measuredAt.
-	measuredBusyTime, measuredAt time.Duration
+	// measuredBusyTimes are those of the cores at measuredAt.
+	measuredBusyTimes []time.Duration
+	measuredAt        time.Duration
 }
 
 func (b *Backend) createCores() {
@@ -21,6 +22,7 @@ func (b *Backend) createCores() {
 		for index := range (b.setup.Scenario.PeerCount()-1)/peersPerCore + 1 {
 			b.cpu.cores = append(b.cpu.cores, b.lanes[index%len(b.lanes)].AddCore())
 		}
+		b.cpu.measuredBusyTimes = make([]time.Duration, len(b.cpu.cores))
 	}
 }
 
@@ -32,21 +34,34 @@ func (b *Backend) getCoreIndex(site link.Site) int {
 	return site.Host % len(b.cpu.cores)
 }
 
-// startCharging sets the costs. Sends stay free, and the calibrated slowdowns make up for that.
+// forwardPacket passes a packet through the network stack of the machine of site. The first supervisor has its own machine.
+func (b *Backend) forwardPacket(site link.Site, onForwarded func()) {
+	if len(b.cpu.cores) == 0 || site.Host == 0 {
+		onForwarded()
+		return
+	}
+	b.cpu.cores[b.getCoreIndex(site)].ForwardPacket(onForwarded)
+}
+
+// startCharging sets the costs. Without HasRentedCores sends stay free, and the calibrated slowdowns make up for that.
 func (b *Backend) startCharging() {
+	computeCosts := virtual.ComputeCosts
+	if b.options.HasRentedCores {
+		computeCosts = virtual.ComputeRentedCosts
+	}
 	for index, core := range b.cpu.cores {
-		core.SetCosts(virtual.ComputeCosts(cmp.Or(b.options.CPUSlowdown, 1), index, len(b.cpu.cores)))
+		core.SetCosts(computeCosts(cmp.Or(b.options.CPUSlowdown, 1), index, len(b.cpu.cores)))
 	}
 }
 
-// MeasureMachine implements driver.MachineMeter. All cores count as one machine.
-func (b *Backend) MeasureMachine() driver.MachineUsage {
-	previous := b.cpu
-	b.cpu.measuredBusyTime, b.cpu.measuredAt = 0, b.Now()
-	for _, core := range b.cpu.cores {
-		b.cpu.measuredBusyTime += core.BusyTime()
+// MeasureMachines implements driver.MachineMeter. Each core is one machine.
+func (b *Backend) MeasureMachines() (usages []driver.MachineUsage) {
+	elapsed := max(1, b.Now()-b.cpu.measuredAt)
+	for index, core := range b.cpu.cores {
+		share := float64(core.BusyTime()-b.cpu.measuredBusyTimes[index]) / float64(elapsed)
+		b.cpu.measuredBusyTimes[index] = core.BusyTime()
+		usages = append(usages, driver.MachineUsage{CPUShare: share, BusyShare: share})
 	}
-	capacity := time.Duration(len(b.cpu.cores)) * (b.Now() - previous.measuredAt)
-	share := float64(b.cpu.measuredBusyTime-previous.measuredBusyTime) / float64(max(1, capacity))
-	return driver.MachineUsage{CPUShare: share, BusyShare: share}
+	b.cpu.measuredAt = b.Now()
+	return usages
 }

@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -83,16 +84,26 @@ func (b *Backend) runFor(duration time.Duration) {
 		return
 	}
 	window := max(minWindow, time.Duration(b.setup.Scenario.Network.RTTMilliseconds.Quantile(0)/2*float64(time.Millisecond)))
+	// The workers outlive a window, because a new goroutine would have to grow its stack again.
+	var running sync.WaitGroup
+	dueLanes := make(chan *lane, len(b.lanes))
+	defer close(dueLanes)
+	for range runtime.GOMAXPROCS(0) {
+		go func() {
+			for l := range dueLanes {
+				l.scheduleInboxes()
+				l.RunFor(window)
+				running.Done()
+			}
+		}()
+	}
 	for end := b.Now() + duration; b.Now() < end && !b.isFinished; {
 		for _, l := range b.lanes {
 			l.collectPosts(b.lanes)
 		}
-		var running sync.WaitGroup
+		running.Add(len(b.lanes))
 		for _, l := range b.lanes {
-			running.Go(func() {
-				l.scheduleInboxes()
-				l.RunFor(window)
-			})
+			dueLanes <- l
 		}
 		running.Wait()
 		b.driver.collectPosts(b.lanes)

@@ -1,7 +1,10 @@
 package simulate
 
 import (
+	"bytes"
+	"hash/maphash"
 	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -16,6 +19,7 @@ import (
 const (
 	// maxSharedValues limits each table of sharedData.
 	maxSharedValues = 1 << 14
+	maxInternedSize = 4500
 	// routeSharingDelay batches the routes that a peer learns.
 	routeSharingDelay = time.Second
 )
@@ -24,13 +28,30 @@ const (
 type sharedData struct {
 	members    *lru.Cache[ring.Ref, []ring.Member]
 	candidates *lru.Cache[identity.Signature, []ring.Contact]
+	// payloads maps the hash of a disk frame's payload to the payload.
+	payloads sync.Map
+	hashSeed maphash.Seed
 }
 
 func newSharedData() *sharedData {
-	s := new(sharedData)
+	s := &sharedData{hashSeed: maphash.MakeSeed()}
 	s.members, _ = lru.New[ring.Ref, []ring.Member](maxSharedValues) // The size is positive.
 	s.candidates, _ = lru.New[identity.Signature, []ring.Contact](maxSharedValues)
 	return s
+}
+
+// internPayload implements store.MemoryDisk.Intern. It keeps the payloads of the size of a record until the run ends.
+func (s *sharedData) internPayload(payload []byte) []byte {
+	if len(payload) > maxInternedSize {
+		return bytes.Clone(payload)
+	}
+	hash := maphash.Bytes(s.hashSeed, payload)
+	shared, isKnown := s.payloads.Load(hash)
+	if !isKnown || !bytes.Equal(shared.([]byte), payload) {
+		shared = bytes.Clone(payload)
+		s.payloads.Store(hash, shared)
+	}
+	return shared.([]byte)
 }
 
 // shareSlice points *values at the slice that table has for key, if their elements are equal.

@@ -117,6 +117,7 @@ func (e *streamEnd) transmit(receiver *process, payloadBytes int, onArrival func
 			return delay
 		}
 		if packet, isSent := sender.link.SendSegment(sender.lane.Now(), &e.flow, payloadBytes); isSent {
+			e.backend.chargeSegment(sender)
 			// An arrival touches both ends, so it runs in the driver's lane.
 			sender.lane.post(driverLane, packet.ArrivesAt, func() { e.deliver(receiver, packet, onArrival) })
 		}
@@ -129,7 +130,16 @@ func (e *streamEnd) deliver(receiver *process, packet link.Packet, onArrival fun
 		if packet.ArrivesAt = e.backend.Now(); !receiver.host.IsRunning() || !receiver.link.ReceiveSegment(packet) {
 			return link.RetransmissionInterval
 		}
+		e.backend.chargeSegment(receiver)
 		onArrival()
 		return 0
 	})
+}
+
+// chargeSegment charges one end for a segment. Unlike a datagram, the segment does not wait for the core.
+func (b *Backend) chargeSegment(p *process) {
+	if b.options.HasRentedCores {
+		p.host.ChargeSend()
+		b.forwardPacket(p.site, func() {})
+	}
 }

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	timeSlice = 3 * time.Millisecond
 	// maxQueuedDatagrams is the capacity of the socket buffer of a host that waits for a core.
 	maxQueuedDatagrams = 1 << 14
+	// maxStackPackets is the capacity of the queue of a core's network stack.
+	maxStackPackets = 1 << 10
 )
 
 // Costs are the processor times that a Core charges.
@@ -21,6 +24,8 @@ type Costs struct {
 	// Receive is charged for each datagram, and ReceivedKilobyte in proportion to its size.
 	// Send is charged only by Host.ChargeSend, which Host.Send does not call.
 	Send, Receive, ReceivedKilobyte time.Duration
+	// StackWakeup is charged for each turn of the network stack, and StackPacket for each call of Core.ForwardPacket.
+	StackWakeup, StackPacket time.Duration
 }
 
 // ComputeCosts returns the costs of core index of coreCount. Their speeds spread over a factor of two, like those of
@@ -32,6 +37,19 @@ func ComputeCosts(slowdown float64, index, coreCount int) Costs {
 		return time.Duration(microseconds * slowdown * float64(time.Microsecond))
 	}
 	return Costs{Wakeup: scale(35), Timer: scale(2), Send: scale(35), Receive: scale(35), ReceivedKilobyte: scale(50)}
+}
+
+// ComputeRentedCosts returns the costs of machine index of machineCount, which rise with index. The machines differ mostly
+// in the cost of a wake-up of their network stack, whose distribution is log-normal.
+func ComputeRentedCosts(slowdown float64, index, machineCount int) Costs {
+	deviation := math.Sqrt2 * math.Erfinv(2*(float64(index)+0.5)/float64(machineCount)-1)
+	scale := func(medianMicroseconds, sigma float64) time.Duration {
+		return time.Duration(slowdown * medianMicroseconds * math.Exp(sigma*deviation) * float64(time.Microsecond))
+	}
+	return Costs{
+		Wakeup: scale(110, 0.15), Timer: scale(5, 0), Send: scale(90, 0), Receive: scale(80, 0), ReceivedKilobyte: scale(120, 0),
+		StackWakeup: scale(170, 1), StackPacket: scale(60, 0.15),
+	}
 }
 
 // Core is a processor that hosts take in turns, as under a fair scheduler. So a busy host gets no
@@ -46,6 +64,8 @@ type Core struct {
 	// elapsedBusyTime is the part of busyTime by which virtual time has advanced.
 	elapsedBusyTime time.Duration
 	utilization     env.UtilizationMeter
+	// stack takes turns like any host. Its timers are the packets that enter or leave the machine.
+	stack *Host
 }
 
 // backlog is the work of one host that waits for its core.
@@ -62,7 +82,7 @@ type queuedDatagram struct {
 }
 
 // AddCore returns a core that charges nothing until SetCosts.
-func (n *Network) AddCore() *Core { return &Core{network: n} }
+func (n *Network) AddCore() *Core { return &Core{network: n, stack: &Host{network: n}} }
 
 // SetCosts replaces the costs.
 func (c *Core) SetCosts(costs Costs) { c.costs = costs }
@@ -86,6 +106,17 @@ func (h *Host) SetCore(core *Core) { h.core = core }
 func (h *Host) ChargeSend() {
 	if h.core != nil {
 		h.core.busyTime += h.core.costs.Send
+	}
+}
+
+// ForwardPacket calls onForwarded after the network stack has handled one packet, or never if its queue is full.
+// No host can measure that wait: it looks like delay and loss on every path.
+func (c *Core) ForwardPacket(onForwarded func()) {
+	switch {
+	case c.costs.StackPacket == 0:
+		onForwarded()
+	case len(c.stack.backlog.timers) < maxStackPackets:
+		c.queueTimer(&event{callback: onForwarded, host: c.stack})
 	}
 }
 
@@ -113,8 +144,16 @@ func (c *Core) wakeHost(h *Host) {
 
 func (c *Core) startTurn() {
 	c.turnStart = c.busyTime
-	c.busyTime += c.costs.Wakeup
+	wakeupCost, _ := c.getCosts(c.runQueue[0])
+	c.busyTime += wakeupCost
 	c.scheduleStep()
+}
+
+func (c *Core) getCosts(h *Host) (wakeup, timer time.Duration) {
+	if h == c.stack {
+		return c.costs.StackWakeup, c.costs.StackPacket
+	}
+	return c.costs.Wakeup, c.costs.Timer
 }
 
 // scheduleStep lets virtual time catch up with the charges.
@@ -130,7 +169,8 @@ func (c *Core) runStep() {
 	switch work := &h.backlog; {
 	case len(work.timers) > 0 && used < 2*timeSlice:
 		if timer := popFirst(&work.timers); timer.callback != nil && h.admitTimer(timer) {
-			c.busyTime += c.costs.Timer
+			_, timerCost := c.getCosts(h)
+			c.busyTime += timerCost
 			timer.fire()
 		}
 	case len(work.datagrams) > 0 && used < timeSlice:

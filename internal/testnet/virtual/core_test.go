@@ -27,3 +27,16 @@ func TestBusyHostQueuesWithoutStarvingItsNeighbor(t *testing.T) {
 	assert.Equal(t, [2]time.Duration{time.Second, 3 * time.Millisecond}, lastDelays)
 	assert.Equal(t, 1001*time.Millisecond, core.BusyTime())
 }
+
+func TestNetworkStackDelaysPacketsAndDropsItsExcess(t *testing.T) {
+	network := virtual.New(1)
+	core := network.AddCore()
+	core.SetCosts(virtual.Costs{StackWakeup: time.Millisecond, StackPacket: time.Microsecond})
+	forwardedCount, lastAt := 0, time.Duration(0)
+	for range 2000 {
+		core.ForwardPacket(func() { forwardedCount, lastAt = forwardedCount+1, network.Now() })
+	}
+	network.RunFor(time.Minute)
+	assert.Equal(t, 1024, forwardedCount)
+	assert.Equal(t, 2023*time.Microsecond, lastAt, "the packets share one wake-up")
+}

@@ -1,0 +1,19 @@
+package eventloop
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shirou/gopsutil/v4/cpu"
+	"golang.org/x/sys/unix"
+)
+
+func selectAllowedCores(cores []cpu.TimesStat) []cpu.TimesStat {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // It fails only with over 1,024 cores.
+	return slices.DeleteFunc(cores, func(core cpu.TimesStat) bool {
+		index, err := strconv.Atoi(strings.TrimPrefix(core.CPU, "cpu"))
+		return err != nil || !allowed.IsSet(index)
+	})
+}

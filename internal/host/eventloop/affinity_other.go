@@ -1,0 +1,7 @@
+//go:build !linux
+
+package eventloop
+
+import "github.com/shirou/gopsutil/v4/cpu"
+
+func selectAllowedCores(cores []cpu.TimesStat) []cpu.TimesStat { return cores }
