@@ -6,7 +6,7 @@
  *   F replaces X and A.                G replaces A.         H replaces Y and C.
  *
  * A plan is ordered once every orderer that one of its predecessors names has accepted it. So C and H may need both:
- * the supervisor accepts by its permit, and then the arbiter by its order. An orderer stores only the latest plan that it
+ * the supervisor accepts by its permit, and then the arbiter, or a second supervisor, by its order. An orderer stores only the latest plan that it
  * has accepted. Either can lose its state, and with it its name: a supervisor with its store, an arbiter in a reset.
  * Messages arrive in any order or never. Colluders sign everything. All configurations have the same members.
  *

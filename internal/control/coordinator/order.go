@@ -71,7 +71,7 @@ func computeThresholdOffset(stalled *ring.Config, plan *ring.Succession, thresho
 }
 
 // orderRecovery gets the verified request of g ordered, with threshold promises, and sends the order to its members.
-// The supervisor signs that order itself, unless the plan names the arbiter.
+// The supervisor signs that order itself, unless the plan names a second orderer.
 func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, threshold int, onDone func(ring.Ref, error)) {
 	g.recoveryOrderedAt = s.env.Now()
 	stalled := request.Stalled.Config()
@@ -81,19 +81,23 @@ func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, thre
 			return
 		}
 		offset := computeThresholdOffset(stalled, plan, threshold)
-		if !plan.Orderers().IncludesArbiter() {
-			s.writeState(sentOrderStatePrefix+plan.Config.Prefix.String(), &sentOrder{plan.Config.Hash(), int8(offset)})
-			s.sendOrder(stalled, plan, ring.SignOrder(s.key, plan.Config, offset), onDone)
-			return
-		}
-		permitted := &message.OrderRequest{RecoveryRequest: *request, Permit: ring.SignPermit(s.key, plan.Config, offset)}
-		s.fetchPermittedOrder(permitted, s.env.Now()+2*s.getOrderTimeout(), func(order *ring.OrderProof, err error) {
+		sendOrder := func(order *ring.OrderProof, err error) {
 			if err != nil {
 				onDone(ring.Ref{}, err)
 				return
 			}
 			s.sendOrder(stalled, plan, order, onDone)
-		})
+		}
+		permitted := &message.OrderRequest{RecoveryRequest: *request, Permit: ring.SignPermit(s.key, plan.Config, offset)}
+		switch {
+		case plan.Orderers().IncludesArbiter():
+			s.fetchPermittedOrder(permitted, s.env.Now()+2*s.getOrderTimeout(), sendOrder)
+		case isSupervisorHandoff(plan.Orderers()):
+			permitted.Succession = *plan
+			s.fetchSecondOrder(permitted, sendOrder)
+		default:
+			sendOrder(s.signOrder(plan.Config, offset), nil)
+		}
 	})
 }
 
@@ -151,6 +155,12 @@ func (s *Supervisor) sendOrder(stalled *ring.Config, plan *ring.Succession, orde
 		}
 		onDone(successor, nil)
 	})
+}
+
+// signOrder returns the order for successor, whose plan is durable, and remembers it for repetitions.
+func (s *Supervisor) signOrder(successor *ring.Config, offset int) *ring.OrderProof {
+	s.writeState(sentOrderStatePrefix+successor.Prefix.String(), &sentOrder{successor.Hash(), int8(offset)})
+	return ring.SignOrder(s.key, successor, offset)
 }
 
 // signSentOrder returns the order for successor under the present key if the supervisor has sent one, and else nil.

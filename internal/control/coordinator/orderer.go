@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
@@ -76,8 +77,8 @@ func (s *Supervisor) offerStore() {
 	}
 }
 
-// shouldReplaceStore reports whether the supervisor takes the orders of g over from named. Nobody can recover the handoff
-// between two stores, so a supervisor that works keeps them.
+// shouldReplaceStore reports whether the supervisor takes the orders of g over from named. The recovery of that
+// handoff would need both, so a supervisor that works keeps them.
 func (s *Supervisor) shouldReplaceStore(g *group, named ring.StoreID) bool {
 	if s.isAlone() {
 		return true
@@ -90,7 +91,7 @@ func (s *Supervisor) shouldReplaceStore(g *group, named ring.StoreID) bool {
 		if remote.status == nil || remote.status.Store != named {
 			continue
 		}
-		if remote.isUp() && (remote.status.CanSign || remote.status.IsRefilling) {
+		if remote.isUp() && remote.status.CanOrder {
 			return false
 		}
 		answeredAt = remote.answeredAt
@@ -100,27 +101,39 @@ func (s *Supervisor) shouldReplaceStore(g *group, named ring.StoreID) bool {
 	return cmp.Or(g.signer, g.prober) == s.key.ID() && !isContested
 }
 
-// findRemoteOrderer returns the other supervisor that must consent for orderers.
-func (s *Supervisor) findRemoteOrderer(orderers ring.Orderers) (orderer ring.Contact, found bool) {
-	if !orderers.IncludesOtherStore(s.storeID) {
-		// Only one supervisor may order for a configuration that names nobody.
-		return s.network.Supervisor, orderers.HasUnnamed && s.getIndex() != 0
-	}
-	named := s.listRemotes(func(r *remoteSupervisor) bool { return r.status != nil && !orderers.IncludesOtherStore(r.status.Store) })
+// findSupervisor returns the supervisor that runs on store, or did so when it last answered.
+func (s *Supervisor) findSupervisor(store ring.StoreID) (contact ring.Contact, found bool) {
+	named := s.listRemotes(func(r *remoteSupervisor) bool { return r.status != nil && r.status.Store == store })
 	if len(named) == 0 {
-		return ring.Contact{}, false
+		return ring.Contact{}, store == s.storeID
 	}
 	return named[0], true
 }
 
-// checkOrderers returns nil if all of orderers still have their state, and need no command of the operator.
+// isSupervisorHandoff reports whether orderers are exactly two supervisors.
+func isSupervisorHandoff(orderers ring.Orderers) bool {
+	return len(orderers.ListStores()) == 2 && !orderers.IncludesArbiter() && !orderers.HasUnnamed
+}
+
+// checkOrderers returns nil if this supervisor is the first of orderers, and all of them still have their state and need
+// no command of the operator.
 func (s *Supervisor) checkOrderers(orderers ring.Orderers) error {
-	remote, isRemote := s.findRemoteOrderer(orderers)
+	stores := orderers.ListStores()
+	isLost := func(store ring.StoreID) bool {
+		_, found := s.findSupervisor(store)
+		return !found
+	}
 	switch {
-	case isRemote:
-		return fmt.Errorf("%w: the one at %s", ErrOtherSupervisor, remote.Address)
-	case orderers.IncludesOtherStore(s.storeID):
+	case slices.ContainsFunc(stores, isLost):
 		return fmt.Errorf("%w: it names a store of the supervisor that was lost or replaced by a copy", ErrNoOrderer)
+	case len(stores) > 1 && !isSupervisorHandoff(orderers):
+		return fmt.Errorf("%w: it names over two parties", ErrNoOrderer)
+	case len(stores) > 0 && stores[0] != s.storeID:
+		first, _ := s.findSupervisor(stores[0])
+		return fmt.Errorf("%w: the one at %s", ErrOtherSupervisor, first.Address)
+	case orderers.HasUnnamed && s.getIndex() != 0:
+		// Only one supervisor may order for a configuration that names nobody.
+		return fmt.Errorf("%w: the one at %s", ErrOtherSupervisor, s.network.Supervisor.Address)
 	case orderers.IncludesOtherArbiter(s.network):
 		return fmt.Errorf("%w: it names the next group, which was reset or absorbed since", ErrNoOrderer)
 	case orderers.HasUnnamed:

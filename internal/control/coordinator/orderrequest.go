@@ -40,6 +40,10 @@ func (s *Supervisor) getOrderTimeout() time.Duration {
 // Only the operator gets a recovery from fewer than a majority: the other members may be running, and no lease or probe
 // excludes that.
 func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message.OrderRequest) {
+	if s.network.IsSupervisor(call.From) {
+		s.handlePermit(call, orderRequest)
+		return
+	}
 	request, now := &orderRequest.RecoveryRequest, s.env.Now()
 	call.Reply(&message.OrderReply{Order: s.signSentOrder(request.Config)})
 	stalled := request.Stalled.Config()

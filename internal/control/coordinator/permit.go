@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // permitRetryInterval separates two rounds of requests to the members of an arbiter.
@@ -68,4 +69,34 @@ func (s *Supervisor) selectPermittedOrder(request *message.OrderRequest, replies
 		}
 	}
 	return nil, err
+}
+
+// fetchSecondOrder sends request, which has a permit, to the second supervisor of a handoff between two.
+func (s *Supervisor) fetchSecondOrder(request *message.OrderRequest, onDone func(*ring.OrderProof, error)) {
+	second, _ := s.findSupervisor(request.Orderers().ListStores()[1])
+	rpc.Call(s.Transport, second, request, rpc.CallOptions{Timeout: callTimeout}, func(reply *message.OrderReply, err error) {
+		if err == nil && reply.Order == nil {
+			err = fmt.Errorf("%w: it has another order or store", ErrNoOrderer)
+		}
+		if err != nil {
+			onDone(nil, fmt.Errorf("ask the supervisor at %s, which the range names too: %w", second.Address, err))
+			return
+		}
+		onDone(reply.Order, nil)
+	})
+}
+
+// handlePermit orders the plan of request, which the first supervisor of a handoff has stored, if it can follow every plan here.
+func (s *Supervisor) handlePermit(call *rpc.Request, request *message.OrderRequest) {
+	orderers := request.Orderers()
+	plan, err := s.chooseRecovery(&request.RecoveryRequest)
+	isSecond := isSupervisorHandoff(orderers) && orderers.ListStores()[1] == s.storeID
+	if err != nil || plan != &request.Succession || !isSecond || request.Permit == nil {
+		call.Reply(&message.OrderReply{})
+		return
+	}
+	s.writeState(orderStatePrefix+plan.Config.Prefix.String(), plan)
+	s.store.Sync(func() {
+		call.Reply(&message.OrderReply{Order: s.signOrder(plan.Config, int(request.Permit.ThresholdOffset))})
+	})
 }

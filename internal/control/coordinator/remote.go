@@ -150,7 +150,7 @@ func (s *Supervisor) handleStatusRequest(request *rpc.Request, _ *message.Superv
 		return
 	}
 	request.Reply(&message.SupervisorStatus{
-		Layout: s.layout, IsAwaitingGenesis: s.genesis.isAllowed, IsRefilling: s.refill.isActive, CanSign: s.canSign(),
+		Layout: s.layout, IsAwaitingGenesis: s.genesis.isAllowed, IsRefilling: s.refill.isActive, CanSign: s.canSign(), CanOrder: s.canOrder(),
 		GrantsLeases: s.grantWriteLease().IsGranted, Store: s.storeID, LastListNumber: s.lastListNumber, Shards: s.localCounts.Shards,
 	})
 }
@@ -163,11 +163,16 @@ func (s *Supervisor) canSign() bool {
 	if s.isAlone() {
 		return true
 	}
+	supply := s.planSupply(message.SampleForList)
+	return !s.genesis.isAllowed && s.canOrder() && supply.isSufficient && !supply.lacksOwnPeers
+}
+
+// canOrder reports whether the disk works and peers answer. A supervisor that has just started has asked none yet.
+func (s *Supervisor) canOrder() bool {
 	now, heartbeat := s.env.Now(), s.network.Timing.Heartbeat
 	hasWorkingDisk := s.store.Err() == nil && (s.syncStartedAt == 0 || now-s.syncStartedAt < max(heartbeat/2, callTimeout))
 	reachesPeers := env.IsRecent(s.contactedAt, now, heartbeat+callTimeout)
-	supply := s.planSupply(message.SampleForList)
-	return !s.genesis.isAllowed && hasWorkingDisk && reachesPeers && supply.isSufficient && !supply.lacksOwnPeers
+	return hasWorkingDisk && (reachesPeers || s.refill.isActive || s.genesis.isAllowed)
 }
 
 // assignment says which supervisors look after one range.

@@ -242,3 +242,32 @@ func TestSavedLeasesOfAnHourAgoAreNotUsed(t *testing.T) {
 	n.RestartSupervisor()
 	require.Zero(t, n.Supervisor.Status().PeerCount)
 }
+
+func TestHandoffBetweenTwoSupervisorsIsRecoveredByBoth(t *testing.T) {
+	slowtest.Skip(t)
+	n := startSupervisors(t, 3)
+	old := n.getConfig()
+	cluster.CrashPeers(n.ListMembers(old)[:6])
+	second := n.ExtraSupervisors[0].GetStoreID()
+	n.ExtraSupervisors[0].Host.Pause()
+	n.SendDecision(old, func(next *ring.Config) { next.SetOrderer(ring.Orderer{Store: second}) })
+	n.RunFor(3 * time.Minute)
+	require.Zero(t, n.FindMaxGeneration(), "the second supervisor may have ordered a rival")
+
+	n.ExtraSupervisors[0].Host.Resume()
+	recovered := n.WaitUntilHealthy(time.Minute)[0]
+	require.Positive(t, recovered.Generation)
+	n.RequireAllSaved()
+}
+
+func TestGenesisOnSlowLinksChangesNoOrderer(t *testing.T) {
+	slowtest.Skip(t)
+	for seed := range uint64(10) {
+		c := cluster.New(t, cluster.Options{Seed: 1 + seed, PeerCount: 8, GroupSize: 8, SupervisorCount: 3})
+		c.SetDelay(time.Duration(1+seed) * 40 * time.Millisecond)
+		c.AddPeers(8)
+		c.RunFor(time.Minute)
+		named, _ := c.WaitUntilHealthy(time.Minute)[0].Orderer()
+		require.Equal(t, c.Supervisor.GetStoreID(), named.Store, "seed %d", 1+seed)
+	}
+}

@@ -30,15 +30,17 @@ type SupervisorStatus struct {
 	Layout ring.Hash
 	// IsRefilling reports that the registry lacks peers, and CanSign that the sender takes on the lists of its ranges.
 	IsAwaitingGenesis, IsRefilling, CanSign, GrantsLeases bool
-	Store                                                 ring.StoreID
-	LastListNumber                                        uint64
-	Shards                                                []admission.ShardCounts
+	// CanOrder reports that the sender could store an order in Store, and deliver it.
+	CanOrder       bool
+	Store          ring.StoreID
+	LastListNumber uint64
+	Shards         []admission.ShardCounts
 }
 
 // Code implements wire.Value.
 func (m *SupervisorStatus) Code(c *wire.Codec) {
 	m.Layout.Code(c)
-	c.Flags(&m.IsAwaitingGenesis, &m.IsRefilling, &m.CanSign, &m.GrantsLeases)
+	c.Flags(&m.IsAwaitingGenesis, &m.IsRefilling, &m.CanSign, &m.GrantsLeases, &m.CanOrder)
 	m.Store.Code(c)
 	wire.Uint(c, &m.LastListNumber)
 	wire.Slice(c, &m.Shards, maxShards)

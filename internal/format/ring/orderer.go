@@ -79,8 +79,8 @@ func (n *Network) FindArbiterReset(prefix keyspace.Prefix) uint32 {
 }
 
 // Orderers are the parties whose consent a recovery needs: those of all predecessors that hold its last key. They
-// differ only in the handoff that changes the orderer. The supervisor then consents by a Permit, and the arbiter
-// orders.
+// differ only in the handoff that changes the orderer. The (first) supervisor then consents by a Permit, and the
+// arbiter or the second supervisor orders.
 type Orderers struct {
 	prefix keyspace.Prefix
 	named  []Orderer
@@ -110,12 +110,17 @@ func (s *Succession) Orderers() Orderers { return FindOrderers(s.Config.Prefix, 
 // IncludesArbiter reports whether the arbiter must give the order. Otherwise the supervisor must.
 func (o Orderers) IncludesArbiter() bool { return slices.ContainsFunc(o.named, Orderer.IsArbiter) }
 
-// IncludesSupervisor reports whether the supervisor must consent.
-func (o Orderers) IncludesSupervisor() bool { return o.HasUnnamed || o.IncludesOtherStore(StoreID{}) }
+// IncludesSupervisor reports whether a supervisor must consent.
+func (o Orderers) IncludesSupervisor() bool { return o.HasUnnamed || len(o.ListStores()) > 0 }
 
-// IncludesOtherStore reports whether a supervisor must consent that does not run on store.
-func (o Orderers) IncludesOtherStore(store StoreID) bool {
-	return slices.ContainsFunc(o.named, func(orderer Orderer) bool { return !orderer.IsArbiter() && orderer.Store != store })
+// ListStores returns the distinct stores of the supervisors that must consent, in the order of the predecessors.
+func (o Orderers) ListStores() (stores []StoreID) {
+	for _, orderer := range o.named {
+		if !orderer.IsArbiter() && !slices.Contains(stores, orderer.Store) {
+			stores = append(stores, orderer.Store)
+		}
+	}
+	return stores
 }
 
 // IncludesOtherArbiter reports whether an arbiter must consent that is not the one after the resets of network.
