@@ -55,19 +55,22 @@ func NewDriver(e env.Env, transport rpc.Transport, network *ring.Network, loader
 	return &Driver{env: e, transport: supervisorRelay{transport, network}, network: network, key: loaderKey}
 }
 
-// supervisorRelay makes the supervisors the last relays of each member behind NAT. The survivors of a group
-// may have lost all its relays, and then keep a path open to a supervisor.
+// supervisorRelay makes the supervisors the last relays of each member. The survivors of a group may have lost all its
+// relays, and be behind NAT or at a new address.
 type supervisorRelay struct {
 	rpc.Transport
 	network *ring.Network
 }
 
 func (t supervisorRelay) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	if !to.IsReachable() && !t.network.IsSupervisor(to.ID) {
+	if !t.network.IsSupervisor(to.ID) {
 		to.Relays = slices.Concat(to.Relays, t.network.ListSupervisors())
 	}
 	return t.Transport.Call(to, m, options, onReply)
 }
+
+// GetTransport returns a transport that also reaches the members that have lost all their relays.
+func (d *Driver) GetTransport() rpc.Transport { return d.transport }
 
 // CheckCurrent returns an error that wraps ring.ErrReset if a later reset shares a key with prefix.
 func (d *Driver) CheckCurrent(prefix keyspace.Prefix) error {

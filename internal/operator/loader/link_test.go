@@ -54,3 +54,24 @@ func TestLoadAdaptsToASlowUplink(t *testing.T) {
 	require.Len(t, o.file.Resets.Resets, 1)
 	o.RequireAllSaved()
 }
+
+func TestResetFindsSurvivorsThatHaveMovedAndLostTheirRelays(t *testing.T) {
+	o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
+	config, members := o.WaitUntilHealthy(time.Second)[0], o.listMembers(0)
+	var lost ring.Slots
+	for _, relay := range config.Contact(0).Relays {
+		lost = lost.With(config.FindSlot(relay.ID))
+	}
+	for slot := 1; lost.Count() < groupSize-minPromises; slot++ {
+		lost = lost.With(slot)
+	}
+	for slot := range lost.With(0).All() {
+		cluster.CrashPeers(members[slot : slot+1])
+	}
+	moved := members[0]
+	moved.Index = o.NewPeer().Index
+	o.RestartPeers([]*cluster.Peer{moved})
+	o.RunFor(time.Minute)
+	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true}, loader.OutcomeSurvivors)
+	o.RequireAllSaved()
+}

@@ -236,7 +236,7 @@ func (l *loader) pollMembers(s *surveyed, onDone func()) {
 	remainingCount := config.Size()
 	probe, options := &message.VoteProbe{Ref: config.Ref}, rpc.CallOptions{Timeout: pollTimeout}
 	for slot := range config.Members {
-		rpc.Call(l.Node.Transport, config.Contact(slot), probe, options, func(reply *message.VoteProbeReply, err error) {
+		rpc.Call(l.driver.GetTransport(), config.Contact(slot), probe, options, func(reply *message.VoteProbeReply, err error) {
 			if err == nil {
 				s.addReply(reply)
 			}
