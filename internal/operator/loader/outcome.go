@@ -94,7 +94,7 @@ func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 	case s.level == levelMinPromises:
 		advice = membersGoneAdvice
 	case !l.isNamed(r.prefix):
-		advice = "it would lose writes, and is not among the named ranges " + fmt.Sprint(l.Prefixes)
+		advice = fmt.Sprintf("it would lose writes, so restart its members, or add '%s' to the named ranges %s", r.prefix, l.Prefixes)
 	case l.MembersGone && l.AcceptRollback && hasRecords:
 		return OutcomeRollback, nil
 	case l.MembersGone && l.DiscardRecords:

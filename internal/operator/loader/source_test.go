@@ -174,7 +174,7 @@ func TestRangeThatIsNotNamedLosesNothing(t *testing.T) {
 	cluster.CrashPeers(o.listMembers(0)[1:])
 	o.requireRefusal(
 		loader.Request{Prefixes: lowerHalf, MembersGone: true, DiscardRecords: true},
-		"not among the named ranges [0*]",
+		"add '*' to the named ranges [0*]",
 	)
 }
 

@@ -2,6 +2,7 @@ package faultinjection
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -139,6 +140,7 @@ func (c *resetCommand) scheduleAttempt() {
 		}
 		if c.isCalm && errors.Is(c.lastErr, loader.ErrNotPermitted) {
 			c.addFlags(&c.request)
+			c.addRefusedRanges()
 		}
 		c.startProcess()
 	})
@@ -156,6 +158,15 @@ func (r *run) addFlags(request *loader.Request) {
 		}
 		if request.AcceptRollback = true; r.monitor.MayHaveSavedWrites(config) {
 			r.monitor.ReportBrokenAssumption(config.Prefix, "%s is reset from %d honest members", config.Ref, survivorCount)
+		}
+	}
+}
+
+// addRefusedRanges names the stalled neighbours that the command has sealed, and that it may not roll back otherwise.
+func (c *resetCommand) addRefusedRanges() {
+	for _, config := range c.listNeededConfigs() {
+		if strings.Contains(c.lastErr.Error(), fmt.Sprintf("add '%s' to", config.Prefix)) {
+			c.request.Prefixes = keyspace.Union(append(c.request.Prefixes, config.Prefix))
 		}
 	}
 }

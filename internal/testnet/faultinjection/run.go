@@ -169,7 +169,10 @@ func (r *run) waitForConvergence() (pending []keyspace.Prefix) {
 	defer stopOperator()
 	r.waitUntil(convergenceTimeout, func() bool {
 		for _, config := range r.monitor.ListConverged() {
-			pending = slices.DeleteFunc(pending, config.Prefix.Covers)
+			// An order on its way is still an effect of the faults.
+			if len(r.listOrderedSuccessors(config)) == 0 {
+				pending = slices.DeleteFunc(pending, config.Prefix.Covers)
+			}
 		}
 		return len(pending)+len(r.commands) == 0
 	})
