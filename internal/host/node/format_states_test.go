@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 )
@@ -41,7 +41,7 @@ func startReleasedStates(t *testing.T, path string) (before, after *store.Store)
 	isDurable := false
 	before.Sync(func() { isDurable = true })
 	c.WaitUntil(time.Minute, func() bool { return isDurable })
-	if states[group.KeyStateName] == nil {
+	if states[stored.KeyStateName] == nil {
 		c.RestoreSupervisor(disk.Snapshot())
 		c.RunFor(time.Minute)
 		return before, c.OpenStore(c.SupervisorDisk)
@@ -65,7 +65,7 @@ func TestEveryKindOfReleasedStateOpens(t *testing.T) {
 				require.Empty(t, after.StateNames(prefix))
 			}
 			if !strings.Contains(path, "incomplete-restore") {
-				require.Equal(t, before.State(group.KeyStateName), after.State(group.KeyStateName))
+				require.Equal(t, before.State(stored.KeyStateName), after.State(stored.KeyStateName))
 			}
 		})
 	}
@@ -73,13 +73,13 @@ func TestEveryKindOfReleasedStateOpens(t *testing.T) {
 
 func TestReleasedIdentitiesThatMayNotVoteBecomeFormerOnes(t *testing.T) {
 	for name, keyStateName := range map[string]string{
-		"peer-dormant-identity":   "dormant/" + group.KeyStateName,
-		"peer-incomplete-restore": group.KeyStateName,
+		"peer-dormant-identity":   "dormant/" + stored.KeyStateName,
+		"peer-incomplete-restore": stored.KeyStateName,
 	} {
 		before, after := startReleasedStates(t, filepath.Join(releasedStatesDirectory, name+".json"))
-		require.NotEqual(t, before.State(keyStateName), after.State(group.KeyStateName), name)
+		require.NotEqual(t, before.State(keyStateName), after.State(stored.KeyStateName), name)
 		for _, s := range []*store.Store{before, after} {
-			memberships, err := group.ListStoredMemberships(s)
+			memberships, err := stored.ListSlots(s)
 			require.NoError(t, err)
 			require.NotEmpty(t, memberships, name)
 			for _, membership := range memberships {

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
@@ -405,7 +406,7 @@ func TestCopiesOfAWholeNetworkKeepTheirRecordsAndMemberships(t *testing.T) {
 	}
 	for index, peer := range n.Peers {
 		require.Negative(t, config.FindSlot(peer.Key.ID()))
-		stored, err := group.ListStoredMemberships(peer.Groups.Store())
+		stored, err := stored.ListSlots(peer.Groups.Store())
 		require.NoError(t, err)
 		require.Len(t, stored, 1)
 		require.Equal(t, members[index].ID, stored[0].MemberID)

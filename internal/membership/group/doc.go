@@ -1,11 +1,23 @@
 // Package group runs a peer's memberships: failure detection, agreement on the next
 // configuration, handoff, splits, merges and recovery.
 //
-// The code is level-triggered. Messages and timers only add facts to a view; advance and review
+// The code is level-triggered. Messages and timers only add facts to a view; advance and tick
 // then take every step that the facts allow. Facts are self-certifying, are pushed through
 // collectors, and are pulled from random members while a transition is incomplete.
 //
-// Package lifecycle holds the only rule for votes, package fence the write leases, and package planner the choice of a successor.
+// The file names give the topic, and the rules that need no I/O are in the package on the right:
+//
+//	vote*        when a member answers a read or acknowledges a write   lifecycle, fence
+//	failure_*    what it reports about the other members                detector
+//	epoch_*      when the group decides a successor, and which          planner, agreement, candidates
+//	handoff*     how the successor takes the records over
+//	recovery_*   how a stalled group requests its recovery              planner, recovery
+//	order*       how a group orders that of the range before it         recovery
+//	reset_*      the old and the new members of a reset                 former
+//	gossip*      how statements and configurations spread               gossip
+//	contact_*    relays and changed addresses
+//	supervisor_* announcements and countersignatures
+//	state.go     what survives a restart                                stored
 //
 // docs/membership.md explains the protocol. The rules below are those that it leaves out; f is the
 // fault limit.
@@ -24,16 +36,13 @@
 //
 // # Merges
 //
-// The lower half copies the upper half and commits to absorb it. The upper half yields, which freezes
-// it. Each of its members confirms the yield unless it has signed a recovery plan in that epoch, and
+// The lower half copies the upper half and commits to absorb it. The upper half releases its range, which freezes
+// it. Each of its members confirms the release unless it has signed a recovery plan in that epoch, and
 // signs none until the merge is overdue. Until then, a quorum of confirmations excludes a recovery of the
 // upper half alone. The lower half then decides the merged configuration, which is active when both
 // have retired.
 //
 // # Recovery
-//
-// A stalled group plans in recoveryplan.go, requests in recovery.go and promises in promise.go. It names
-// its orderer in orderer.go. As the arbiter of the range before it, a group orders in arbiter.go and earlyorder.go.
 //
 // A plan replaces the stalled configuration and every later one that its signer knows: decided
 // successors, the other half of a merge, and earlier orders. A member promises only to an order that

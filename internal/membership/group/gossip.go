@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/gossip"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/timing"
 )
 
 // publish signs claim and pushes it, after everything that the member has stored is durable.
@@ -35,7 +36,7 @@ func (m *membership) push(statement *ring.Statement) {
 		})
 	}
 	m.delayPulls()
-	m.channel.Publish(statement, fastTick)
+	m.channel.Publish(statement, timing.FastTick)
 }
 
 // ListRecipients implements gossip.Host.
@@ -55,7 +56,7 @@ func (m *membership) ListRecipients(kind ring.ClaimKind) []*ring.Config {
 // ListUnavailable implements gossip.Host. A new member learns its configuration last.
 func (m *membership) ListUnavailable(kind ring.ClaimKind) ring.Slots {
 	unavailable := m.getReports().ListVacant() | m.detector.ListSuspects(m.config)
-	if kind == ring.ClaimReady && m.env.Now()-m.createdAt < m.timing.probe {
+	if kind == ring.ClaimReady && m.env.Now()-m.createdAt < m.timing.Probe {
 		unavailable |= m.listNewMembers()
 	}
 	return unavailable

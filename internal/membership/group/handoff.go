@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/serving/replica"
 	"pollen.example/pollen/internal/storage/statesync"
@@ -44,7 +45,7 @@ type handoff struct {
 
 // freeze stops ordinary acknowledgements in this configuration, because successor is decided.
 func (m *membership) freeze(successor *view) {
-	if slices.Contains(m.successors, successor) || len(m.successors) >= maxSuccessors {
+	if slices.Contains(m.successors, successor) || len(m.successors) >= stored.MaxSuccessors {
 		return
 	}
 	if m.isOpen() {
@@ -57,9 +58,9 @@ func (m *membership) freeze(successor *view) {
 	m.manager.acceptList(m.deferredList)
 	m.startServing()
 	m.notify(successor.config, successor.config.ListAbsentFrom(m.config), successor)
-	if m.yielded != nil && successor.succeeds(m.yielded.predecessors[0]) {
+	if m.mergeRelease != nil && successor.succeeds(m.mergeRelease.predecessors[0]) {
 		// The upper half takes no part in the decision of a merge.
-		m.notify(m.yielded.config, m.yielded.config.AllSlots(), successor)
+		m.notify(m.mergeRelease.config, m.mergeRelease.config.AllSlots(), successor)
 	}
 }
 
@@ -101,7 +102,7 @@ func (m *membership) updateCheckpointOffer() {
 // in which a record that this one never saved may have been saved. After a restart, the member
 // no longer knows its joint acknowledgements. The key of a sealed membership may await its export.
 func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
-	return m.joint != nil && !m.joint.Keys[key] && !m.manager.isSealedKey(key) && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
+	return m.joint != nil && !m.joint.Keys[key] && !m.manager.sealed.HoldsKey(key) && !slices.ContainsFunc(m.manager.memberships, func(other *membership) bool {
 		return other.config.Supersedes(m.config.Ref) &&
 			(other.state.Has(lifecycle.TookOver) || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
 	})
@@ -147,7 +148,7 @@ func (m *membership) advanceHandoff() {
 		if m.proof != nil && (len(m.proof.Steps) > 0 || m.config.IsListExhausted()) && m.isFirstAnnouncer() {
 			m.announce()
 		}
-		m.scheduleTick(m.timing.debounce)
+		m.scheduleTick(m.timing.Debounce)
 	}
 	if m.replacedAt == 0 && m.isReplaced() {
 		m.replacedAt = m.env.Now()
@@ -167,8 +168,8 @@ func (m *membership) retireIfSuccessorsAreReady() {
 
 // pullHandoffFacts repairs the lost statements and notifications of a handoff.
 func (m *membership) pullHandoffFacts() {
-	if m.yielded != nil && len(m.successors) == 0 && !m.isMergeReleaseConfirmed() {
-		m.manager.pull(m.yielded.predecessors[0], ring.ClaimMergeRelease)
+	if m.mergeRelease != nil && len(m.successors) == 0 && !m.isMergeReleaseConfirmed() {
+		m.manager.pull(m.mergeRelease.predecessors[0], ring.ClaimMergeRelease)
 	}
 	if !m.isActive() && m.config.Origin != ring.OriginRecovery {
 		for _, predecessor := range m.predecessors {
@@ -205,7 +206,7 @@ func (m *membership) notifyUnreadyMember(v *view) {
 // repair runs anti-entropy with a random member. It does so more often before a handoff, which must transfer whatever
 // still differs, and once after it, because newcomers have missed the writes with joint acknowledgements.
 func (m *membership) repair() {
-	interval := m.timing.repair
+	interval := m.timing.Repair
 	if m.pendingSince == 0 && m.env.Now()-m.createdAt > 2*interval {
 		interval *= idleRepairFactor
 	}
@@ -222,7 +223,7 @@ func (m *membership) startRepairSession() {
 	m.runRepair(&m.repairer, m.view, func(newerCount int) {
 		if m.isOpen() && newerCount > maxLagCount {
 			m.cancelRepair.Stop()
-			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.repair/10), overload.Reply, m.startRepairSession)
+			m.cancelRepair = overload.StartTimer(m.env, m.transport, env.AddJitter(m.env, m.timing.Repair/10), overload.Reply, m.startRepairSession)
 		}
 	})
 }

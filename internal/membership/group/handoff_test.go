@@ -8,12 +8,14 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/former"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/serving/replica"
 )
 
 func TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore(t *testing.T) {
-	manager, lower := new(Manager), keyspace.Prefix{Length: 1}
+	manager, lower := &Manager{sealed: new(former.Sealed)}, keyspace.Prefix{Length: 1}
 	addMembership := func(prefix keyspace.Prefix, epoch uint64, state lifecycle.State) *membership {
 		m := &membership{manager: manager, view: &view{config: &ring.Config{Ref: ring.Ref{Prefix: prefix, Epoch: epoch}}}}
 		m.state, manager.memberships = state, append(manager.memberships, m)
@@ -29,9 +31,9 @@ func TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore(t *testing.T) 
 	require.True(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}))
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{1}))
 
-	manager.sealed = []*sealedMembership{{savedMembership: &savedMembership{own: &message.Description{Succession: ring.Succession{Config: new(ring.Config)}}}}}
+	manager.sealed.Add(&stored.Membership{Own: &message.Description{Succession: ring.Succession{Config: new(ring.Config)}}})
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "the loader of a reset may not have read the key yet")
-	manager.sealed = nil
+	manager.sealed = new(former.Sealed)
 
 	successor.state = lifecycle.TookOver
 	require.False(t, frozen.mayDiscardUnsavedRecord(keyspace.Key{}), "the member may have acknowledged the key in the successor")

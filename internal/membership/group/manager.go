@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -11,9 +10,13 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/candidates"
 	"pollen.example/pollen/internal/membership/detector"
 	"pollen.example/pollen/internal/membership/fence"
+	"pollen.example/pollen/internal/membership/former"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/stored"
+	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/checkpoint"
 	"pollen.example/pollen/internal/storage/retention"
@@ -48,7 +51,7 @@ type Options struct {
 	MayBePruned func(key keyspace.Key, expiresAt uint64, sources *ring.Config, slot int) bool
 }
 
-// services are the dependencies that a Manager shares with its memberships and learners.
+// services are the dependencies that a Manager shares with its memberships.
 type services struct {
 	env         env.Env
 	transport   rpc.Transport
@@ -60,7 +63,7 @@ type services struct {
 	getContact  func() (ring.Contact, bool)
 	transfers   *statesync.Service
 	checkpoints *checkpoint.Service
-	timing      timing
+	timing      *timing.Intervals
 	detector    *detector.Detector
 	leases      *fence.Leases
 }
@@ -68,29 +71,24 @@ type services struct {
 // Manager holds all memberships and learners of one peer.
 type Manager struct {
 	services
-	sealing
 	disk          diskMonitor
 	isWithdrawing bool
 	// leaseRequestedAt is the time of the latest WriteLeaseRequest to the supervisor.
 	leaseRequestedAt time.Duration
 	skipsSupervisor  func(index int) bool
 
-	views       map[message.Tag]*view
-	memberships []*membership
-	learners    []*learner
-	lists       []*ring.CandidateList
-	// formerMemberships are those of the identities from before the store was copied.
-	formerMemberships []StoredMembership
-	// droppedConfigs are the dropped memberships. The peer never again joins them or anything older,
-	// because it has forgotten what it signed there.
-	droppedConfigs []ring.Ref
+	views            map[message.Tag]*view
+	memberships      []*membership
+	dropped          *stored.Dropped
+	sealed           *former.Sealed
+	formerIdentities *former.Identities
+	learners         *candidates.Learners
+	lists            *candidates.Lists
 
 	describing  map[message.Tag]identity.ID
 	ignoredTags *lru.Cache[message.Tag, time.Duration]
-	// earlyInviters holds the invitations that arrived before their configuration.
-	earlyInviters *lru.Cache[message.Tag, []inviter]
-	retention     *retention.Collector
-	counters      Counters
+	retention   *retention.Collector
+	counters    Counters
 }
 
 // New restores the memberships in options.Store and starts them.
@@ -99,7 +97,7 @@ func New(options Options) (*Manager, error) {
 		services: services{
 			env: options.Env, network: options.Network, key: options.Key,
 			store: options.Store, router: options.Router, getContact: options.Contact, mayBePruned: options.MayBePruned,
-			timing: newTiming(options.Network.Timing.Heartbeat),
+			timing: timing.NewIntervals(options.Network.Timing.Heartbeat),
 		},
 		views:           map[message.Tag]*view{},
 		describing:      map[message.Tag]identity.ID{},
@@ -107,24 +105,24 @@ func New(options Options) (*Manager, error) {
 	}
 	g.transport = relayingTransport{options.Transport, g}
 	g.ignoredTags = lru.New[message.Tag, time.Duration](maxIgnoredTags)
-	g.earlyInviters = lru.New[message.Tag, []inviter](maxPendingDescribes)
 	g.detector = detector.New(detector.Options{
-		Env: g.env, Transport: g.transport, OnChange: g.scheduleReviews, OnOverdue: g.handleOverdueProbe,
-		Heartbeat: g.timing.heartbeat, OverdueDelay: g.timing.overdue, ProbeTimeout: g.timing.probe,
+		Env: g.env, Transport: g.transport, OnChange: g.scheduleTicks, OnOverdue: g.handleOverdueProbe,
+		Heartbeat: g.timing.Heartbeat, OverdueDelay: g.timing.Overdue, ProbeTimeout: g.timing.Probe,
 	}, options.Mux)
-	g.leases = fence.New(g.env, g.network.Timing.GetWriteLease(), g.timing.pause)
+	g.leases = fence.New(g.env, g.network.Timing.GetWriteLease(), g.timing.Pause)
 	g.startTransferServices(options)
+	g.learners = g.newLearners()
 	g.retention = retention.New(retention.Options{
-		Sync: g.transfers, Router: g.router, ListHeldPrefixes: g.listRetainedPrefixes, Period: g.timing.retention, MaxBytes: retention.DefaultMaxBytes,
+		Sync: g.transfers, Router: g.router, ListHeldPrefixes: g.listRetainedPrefixes, Period: g.timing.Retention, MaxBytes: retention.DefaultMaxBytes,
 	})
-	if err := errors.Join(g.loadFormerMemberships(), g.restore()); err != nil {
+	if err := g.restore(options.Mux); err != nil {
 		return nil, err
 	}
 	g.registerHandlers(options.Mux)
 	g.disk.store = g.store
-	g.env.After(g.timing.tick, g.checkDisk)
-	env.Repeat(g.env, g.timing.batch, g.collectGarbage)
-	g.reviewSealed()
+	g.env.After(g.timing.Tick, g.checkDisk)
+	env.Repeat(g.env, g.timing.Batch, g.collectGarbage)
+	g.sealed.SendHeartbeats()
 	return g, nil
 }
 
@@ -135,18 +133,13 @@ func (g *Manager) registerHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, requireAdmission(g, g.handleDescription))
 	rpc.Handle(mux, requireAdmission(g, g.handleAssignment))
 	rpc.Handle(mux, g.handleListRequest)
-	rpc.Handle(mux, func(request *rpc.Request, invitation *message.Invitation) {
-		if !g.IsResigning() && !g.retention.IsFull() {
-			g.handleInvitation(request, invitation)
-		}
-	})
+	rpc.Handle(mux, g.handleInvitation)
 	rpc.Handle(mux, g.handleLearnerStatus)
 	g.registerRecoveryHandlers(mux)
 	rpc.Handle(mux, g.handleFailureNotice)
 	rpc.Handle(mux, g.handleCaughtUp)
 	rpc.Handle(mux, g.handleVoteProbe)
 	rpc.Handle(mux, g.handleWriteLeaseRequest)
-	rpc.Handle(mux, g.handleSeal)
 	rpc.Handle(mux, g.handleLoad)
 	rpc.Handle(mux, g.handleOpen)
 }
@@ -172,13 +165,18 @@ func (g *Manager) Proofs() (proofs []*ring.Proof) {
 }
 
 // Leave tells the other members of each group that this peer exits.
-func (g *Manager) Leave() {
-	var configs []*ring.Config
+func (g *Manager) Leave() { g.sendToMembers(g.listConfigs(), &message.Departure{}) }
+
+// listConfigs returns the configurations of all memberships.
+func (g *Manager) listConfigs() (configs []*ring.Config) {
 	for _, m := range g.memberships {
 		configs = append(configs, m.config)
 	}
-	g.sendToMembers(configs, &message.Departure{})
+	return configs
 }
+
+// HasUnreplacedIdentity reports whether a group may still count a former identity as a member.
+func (g *Manager) HasUnreplacedIdentity() bool { return g.formerIdentities.HasSlots() }
 
 func (g *Manager) findMembership(tag message.Tag) *membership {
 	if v := g.views[tag]; v != nil {
@@ -196,29 +194,26 @@ func (g *Manager) advance() {
 	}
 }
 
-func (g *Manager) scheduleReviews() {
+func (g *Manager) scheduleTicks() {
 	for _, m := range g.memberships {
-		m.scheduleTick(g.timing.debounce)
+		m.scheduleTick(g.timing.Debounce)
 	}
 }
 
-// listPrefixes returns the ranges whose records the peer must keep.
-func (g *Manager) listPrefixes() (prefixes []keyspace.Prefix) {
+// listRetainedPrefixes returns the ranges whose records the peer must keep.
+func (g *Manager) listRetainedPrefixes() (prefixes []keyspace.Prefix) {
 	for _, m := range g.memberships {
 		prefixes = append(prefixes, m.config.Prefix)
 	}
-	for _, l := range g.learners {
-		prefixes = append(prefixes, l.source.config.Prefix)
+	for source := range g.learners.ListSources() {
+		prefixes = append(prefixes, source.Config.Prefix)
 	}
-	for _, s := range g.sealed {
-		prefixes = append(prefixes, s.getConfig().Prefix)
-	}
-	return prefixes
+	return slices.Concat(prefixes, g.sealed.ListPrefixes(), g.formerIdentities.ListPrefixes())
 }
 
 func (g *Manager) collectGarbage() {
 	g.collectViews()
-	g.collectLists()
-	g.collectSealed()
+	g.lists.DropUnused(g.listConfigs())
+	g.sealed.ReleaseServed()
 	g.retention.CollectRecords()
 }

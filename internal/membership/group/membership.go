@@ -13,6 +13,8 @@ import (
 	"pollen.example/pollen/internal/membership/gossip"
 	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/membership/recovery"
+	"pollen.example/pollen/internal/membership/stored"
+	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/overload"
 )
 
@@ -59,16 +61,16 @@ func (g *Manager) addMembership(v *view) *membership {
 	m.channel = gossip.NewChannel(gossip.Options{
 		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,
 		// shortenProof needs more ready statements than a bare quorum.
-		ReportDelay: g.timing.debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
+		ReportDelay: g.timing.Debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
-	m.arbiter = m.newArbiter()
+	m.arbiter, m.invitations = m.newArbiter(), m.newInvitations()
 	if v.isActive() {
 		m.state.Add(lifecycle.Activated)
 	}
 	g.memberships = append(g.memberships, m)
 	g.env.After(0, m.renewWriteLease)
-	m.scheduleTick(fastTick)
+	m.scheduleTick(timing.FastTick)
 	return m
 }
 
@@ -90,8 +92,8 @@ func (m *membership) drop(replaced keyspace.Prefix) {
 	if m.proof == nil && dropped.Prefix.Covers(replaced) {
 		dropped.Prefix = replaced
 	}
-	m.manager.markDropped(dropped)
-	m.store.SetState(buildMembershipStateName(m.hash), nil)
+	m.manager.dropped.Add(dropped)
+	stored.OpenMemberships(m.store).Delete(m.buildSaved())
 	m.log("membership dropped")
 }
 
@@ -101,7 +103,7 @@ func (m *membership) log(event string, attributes ...any) {
 
 // listRelatedViews returns the other configurations that the member waits for or acts on.
 func (m *membership) listRelatedViews() []*view {
-	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.yielded, m.outdatedOrder)
+	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.mergeRelease, m.outdatedOrder)
 	return slices.Compact(slices.DeleteFunc(related, func(v *view) bool { return v == nil }))
 }
 
@@ -113,7 +115,7 @@ func (m *membership) advance() {
 	if m.busySince == 0 && !m.state.Has(lifecycle.Stopped) && m.isBusy() {
 		m.busySince = m.env.Now()
 		m.delayPulls()
-		m.scheduleTick(fastTick)
+		m.scheduleTick(timing.FastTick)
 	}
 }
 
@@ -139,9 +141,9 @@ func (m *membership) tick() {
 		m.runPeriodicChecks()
 	}
 	m.manager.advance()
-	delay := m.timing.tick
+	delay := m.timing.Tick
 	if m.isBusy() {
-		delay = min(delay, max(overload.ExtendTimeout(m.transport, fastTick, overload.Reply), (m.env.Now()-m.busySince)/8))
+		delay = min(delay, max(overload.ExtendTimeout(m.transport, timing.FastTick, overload.Reply), (m.env.Now()-m.busySince)/8))
 	} else {
 		m.busySince = 0
 	}
@@ -149,14 +151,14 @@ func (m *membership) tick() {
 }
 
 func (m *membership) runPeriodicChecks() {
-	m.reviewContacts()
+	m.updateContacts()
 	m.detector.SendHeartbeats(m.config)
 	m.pullFacts()
 	m.repair()
 	m.checkForNewerConfiguration()
 	m.announceOldSignature()
 	if !m.isActive() {
-		m.reviewEarlyOrder()
+		m.prepareEarlyOrder()
 		return
 	}
 	if m.shortenProof() {
@@ -168,8 +170,8 @@ func (m *membership) runPeriodicChecks() {
 	m.contactSupervisor()
 	m.offerRoute()
 	m.prepareMerge()
-	m.reviewPlan()
-	m.reviewStall()
+	m.scheduleEpoch()
+	m.checkStall()
 	m.publishReport()
 }
 
@@ -180,9 +182,9 @@ func (s *services) tryStartInterval(last *time.Duration, interval time.Duration)
 // checkForNewerConfiguration asks other groups whether the range has moved on, while the
 // member has not caught up or a transition takes long.
 func (m *membership) checkForNewerConfiguration() {
-	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.heartbeat
+	isSlow := m.busySince != 0 && m.env.Now()-m.busySince > m.timing.Heartbeat
 	isIsolated := m.detector.ListSuspects(m.config).Count() > m.config.FaultLimit()
-	if (isSlow || isIsolated || m.needsCatchUp()) && m.tryStartInterval(&m.checkedAt, m.timing.heartbeat) {
+	if (isSlow || isIsolated || m.needsCatchUp()) && m.tryStartInterval(&m.checkedAt, m.timing.Heartbeat) {
 		m.manager.learnCurrentConfig(m.config.Prefix)
 	}
 }

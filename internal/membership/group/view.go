@@ -97,8 +97,8 @@ func (g *Manager) collectViews() {
 	for _, m := range g.memberships {
 		roots = append(append(roots, m.view), m.listRelatedViews()...)
 	}
-	for _, l := range g.learners {
-		roots = append(roots, l.source)
+	for source := range g.learners.ListSources() {
+		roots = append(roots, g.views[source.Tag])
 	}
 	clear(g.views)
 	for _, root := range roots {

@@ -15,7 +15,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/group"
+	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/storage/store"
 )
 
@@ -111,7 +111,7 @@ func (v *inventory) addStore(index int, s *store.Store) error {
 		}
 	}
 	v.occupied[index] = keyspace.Union(occupied)
-	memberships, err := group.ListStoredMemberships(s)
+	memberships, err := stored.ListSlots(s)
 	for _, m := range memberships {
 		v.members[m.MemberID] = true
 		if m.IsReady && !m.Config.IsLoading() {

@@ -77,7 +77,7 @@ var campaignMutations = []mutation{
 		[]string{"IsPartial: permission.Read == lifecycle.ReadPartial", "IsPartial: false"}, lostWrite,
 	},
 	{
-		"late_takeover_from_f_sources", "internal/membership/group/takeover.go",
+		"late_takeover_from_f_sources", "internal/membership/group/handoff_takeover.go",
 		[]string{"Threshold: m.config.FaultLimit() + 1, Grace", "Threshold: m.config.FaultLimit(), Grace"}, lostWrite,
 	},
 	{
@@ -118,7 +118,7 @@ var campaignMutations = []mutation{
 		[]string{"return !r.IsValidInEra(u.era)", "return r.Role != record.RoleRecord"}, "a promise from before|a fence from before|promise lost|fence lost",
 	},
 	{
-		"sealed_member_keeps_voting", "internal/membership/group/seal.go",
+		"sealed_member_keeps_voting", "internal/membership/group/reset_seal.go",
 		[]string{"if g.network.Resets.IsReplaced(m.config.Ref) {", "if false {"}, lostWrite + "|reset unfinished",
 	},
 	{
@@ -126,13 +126,13 @@ var campaignMutations = []mutation{
 		[]string{"Permission{Write: WriteLoad}", "Permission{read, WriteLoad}"}, lostWrite,
 	},
 	{
-		"anyone_opens_a_group", "internal/membership/group/loading.go",
+		"anyone_opens_a_group", "internal/membership/group/reset_loading.go",
 		[]string{"g.network.Resets.IsLoader(request.From, m.config.Prefix) && ", "", " && m.network.Resets.VerifyOpen(m.config, *signature)", ""},
 		lostWrite + "|the state of the reset is intact",
 	},
 	{"no_write_fence", permissionPath, []string{"case c.IsFenced || ", "case "}, lostWrite},
 	{
-		"write_lease_from_f_members", "internal/membership/group/leaseround.go",
+		"write_lease_from_f_members", "internal/membership/group/vote_leaseround.go",
 		[]string{"requiredCount := r.config.FaultLimit() + 1", "requiredCount := r.config.FaultLimit()"}, lostWrite,
 	},
 }
@@ -164,7 +164,7 @@ var scriptedMutations = []struct {
 	}, "TestLockFromAnEarlierRoundGetsNoPrecommit"},
 	{mutation{
 		"state_forgotten_on_restart", "internal/membership/group/state.go",
-		[]string{"m.slot, saved.agreement)", "m.slot, agreement.State{})"}, "the restart forgot the round",
+		[]string{"m.slot, saved.Agreement)", "m.slot, agreement.State{})"}, "the restart forgot the round",
 	}, "TestVotesAndLockSurviveACrashAsThePrecommitLeaves"},
 	{mutation{
 		"vote_before_fsync", "internal/membership/group/gossip.go",
@@ -179,7 +179,7 @@ var scriptedMutations = []struct {
 		"joint_key_discarded", "internal/membership/group/handoff.go", []string{" && !m.joint.Keys[key]", ""}, "Should be false",
 	}, "TestUnsavedRecordsAreKeptOnceALaterConfigurationUsesTheStore"},
 	{mutation{
-		"joint_vote_after_the_next_freeze", "internal/membership/group/joint.go", []string{" || v.member.state.GetStage() >= lifecycle.StageFrozen", " || v.member.state.GetStage() > lifecycle.StageRetired"}, "in the successor",
+		"joint_vote_after_the_next_freeze", "internal/membership/group/vote_joint.go", []string{" || v.member.state.GetStage() >= lifecycle.StageFrozen", " || v.member.state.GetStage() > lifecycle.StageRetired"}, "in the successor",
 	}, "TestJointAcknowledgementsEndWhenEitherMembershipMovesOn"},
 	{mutation{
 		"successors_of_sealed_members_ignored", "internal/control/reset/seal.go", []string{"reply.Successors,", "nil,"}, "elements differ",
