@@ -36,6 +36,7 @@ const maxStartDelay = 30 * time.Minute
 
 type runCommand struct {
 	scenarioArguments
+	SeedStores     bool          `help:"Put the initial records directly into the stores, instead of writing them through the network."`
 	Hosts          string        `and:"machines" group:"Several machines" placeholder:"FILE" help:"List of machines, one HOST:PORT on each line. The first runs the supervisor."`
 	Index          *int          `and:"machines" group:"Several machines" placeholder:"I" help:"Index of this machine in the list, from 0."`
 	Start          time.Time     `and:"machines" group:"Several machines" placeholder:"TIME" help:"Start time of all machines, such as 2030-01-02T15:04:05Z."`
@@ -69,7 +70,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := driver.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError, MachineTimeout: c.MachineTimeout}
+	options := driver.Options{Directory: c.Directory, Shard: machine, ClockError: c.ClockError, MachineTimeout: c.MachineTimeout, SeedsStores: c.SeedStores}
 	return runProcesses(ctx, loaded, options, c.LogLevel)
 }
 

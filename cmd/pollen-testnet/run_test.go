@@ -47,6 +47,12 @@ func TestRunToleratesColluders(t *testing.T) {
 	runAndExpect(t, 0, testnetPath, "check", filepath.Join(directory, "history.jsonl"))
 }
 
+func TestRunReadsTheRecordsOfSeededStores(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	runAndExpect(t, 0, testnetPath, "run", colluderScenario, "--seed-stores", "--dir", t.TempDir())
+}
+
 // buildMutant returns a pollen-testnet with one replacement in the file at path, below the module root.
 func buildMutant(t *testing.T, path, original, replacement string) (program string) {
 	t.Helper()

@@ -236,6 +236,9 @@ func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {
 	return prefixes
 }
 
+// GetStore returns Options.Store.
+func (n *Node) GetStore() *store.Store { return n.store }
+
 // Receive handles one datagram. After Leave it drops them, because an answer to a probe would
 // refute the announced exit.
 func (n *Node) Receive(from netip.AddrPort, datagram []byte) {

@@ -57,6 +57,8 @@ func (a *Agent) Handle(request driver.Request, emit func(driver.Reply)) {
 		a.putRecord(request, reply)
 	case driver.ActionPreload:
 		a.preloadRecords(request, reply)
+	case driver.ActionStore:
+		a.storeRecords(request, reply)
 	case driver.ActionRegister:
 		a.registerAgain(request.Timeout)
 	case driver.ActionStatus:
@@ -117,23 +119,21 @@ func (a *Agent) putRecord(request driver.Request, reply func(driver.Reply)) {
 
 // preloadRecords salts with the sequence number, so that a retried batch sends the same records.
 func (a *Agent) preloadRecords(request driver.Request, reply func(driver.Reply)) {
-	var records []*record.Record
-	for _, draft := range request.Drafts {
-		owner, unsigned := a.buildRecord(draft, draft.Sequence)
-		signed, err := record.Sign(unsigned, a.setup.Network.ID, owner)
-		if err != nil {
-			reply(describeResult(err))
-			return
-		}
-		records = append(records, signed)
+	records, err := a.signDrafts(request.Drafts)
+	if err != nil {
+		reply(describeResult(err))
+		return
 	}
 	reply(driver.Reply{Outcome: driver.OutcomeAttempt, Versions: listVersions(records...)})
 	onDone := func(err error) { reply(describeResult(err, records...)) }
-	if a.SeedRecords != nil {
+	switch {
+	case request.IsSeeded:
+		onDone(nil)
+	case a.SeedRecords != nil:
 		a.SeedRecords(records, onDone)
-		return
+	default:
+		a.node.Client.Write(records, lookup.WriteOptions{Timeout: request.Timeout}, onDone)
 	}
-	a.node.Client.Write(records, lookup.WriteOptions{Timeout: request.Timeout}, onDone)
 }
 
 func (a *Agent) getStatus() *driver.Status {

@@ -47,17 +47,24 @@ func runWorkers(taskCount, workerCount int, run func(index int, next func()), on
 // preloadPhases each end with a barrier. One follows another only if a further machine was absent.
 var preloadPhases = []resultmerge.Phase{resultmerge.PhasePreload, resultmerge.PhaseReload, resultmerge.PhaseLastReload}
 
-// preloadRecords saves the initial records through the write path.
+// preloadRecords saves the initial records through the write path, or seeds the stores with them.
 func (d *driver) preloadRecords(onDone func(at time.Duration)) {
 	setup, start := &d.measured.Setup, d.backend.Now()
 	setup.IsEmulationBypassed = d.backend.SetPreloading(true)
-	d.loadKeys(d.loadedKeys[0], 1, func() {
+	onLoaded := func() {
 		d.finishPreload(preloadPhases, nil, func(at time.Duration) {
 			d.backend.SetPreloading(false)
 			setup.PreloadSeconds = (at - start).Seconds()
 			d.logProgress("preloaded %d versions in %.0f s", setup.PreloadedVersions, setup.PreloadSeconds)
 			onDone(at)
 		})
+	}
+	d.loadKeys(d.loadedKeys[0], 1, func() {
+		if setup.IsSeeded {
+			d.seedStores(onLoaded)
+		} else {
+			onLoaded()
+		}
 	})
 }
 
@@ -124,7 +131,7 @@ func (d *driver) runLoader(keys []*key, firstVersion int, onDone func()) {
 }
 
 func (d *driver) saveBatch(loader *process, keys []*key, sequence uint64, attemptsLeft int, onSaved func()) {
-	request := Request{Action: ActionPreload, Timeout: preloadBatchTimeout}
+	request := Request{Action: ActionPreload, Timeout: preloadBatchTimeout, IsSeeded: d.measured.Setup.IsSeeded}
 	for _, k := range keys {
 		draft := d.buildInitialDraft(k)
 		draft.Sequence = sequence

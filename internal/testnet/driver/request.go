@@ -34,6 +34,8 @@ const (
 	ActionRegister
 	// ActionWatch watches Key until the process ends, and has one reply for each delivery.
 	ActionWatch
+	// ActionStore signs all Drafts like ActionPreload, and puts them into the store of the process.
+	ActionStore
 )
 
 // Request is one operation for a process.
@@ -47,6 +49,8 @@ type Request struct {
 	MeasureResources bool
 	// IsTraced asks for Reply.Stages.
 	IsTraced bool
+	// IsSeeded makes ActionPreload only sign, because the members get the records by ActionStore.
+	IsSeeded bool
 }
 
 // Draft describes a record that a process generates and signs.

@@ -36,6 +36,8 @@ type Options struct {
 	ClockError time.Duration
 	// MachineTimeout is how long the machines wait for one that is late.
 	MachineTimeout time.Duration
+	// SeedsStores puts the initial records directly into the stores, instead of writing them through the network.
+	SeedsStores bool
 }
 
 // Run runs a scenario and checks its history. An error means that the run did not complete; a
@@ -103,6 +105,7 @@ func newDriver(s *scenario.Scenario, backend Backend, options Options) *driver {
 		setup:  &Setup{Scenario: s, Shard: options.Shard},
 	}
 	d.measured.Counters = report.Counters{Backend: backend.Name(), Messages: map[string]report.Traffic{}, AttackActions: map[string]uint64{}}
+	d.measured.Setup.IsSeeded = options.SeedsStores
 	d.operations, d.loadFactor = map[uint64]*operation{}, 1
 	d.topology = d.setup.NewTopology()
 	d.createPopulation()

@@ -149,6 +149,8 @@ type Setup struct {
 	PreloadedVersions int     `json:"preloaded_versions"`
 	// IsEmulationBypassed reports that link emulation or upload limits were off during the preload.
 	IsEmulationBypassed bool `json:"preload_bypassed_emulation"`
+	// IsSeeded reports that the initial records were put directly into the stores.
+	IsSeeded bool `json:"preload_seeded_stores"`
 }
 
 // Produced describes the initial honest peers and the preloaded records.
