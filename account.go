@@ -100,16 +100,18 @@ func (c *Client) GetAccount(ctx context.Context, id Owner) (*Account, error) {
 }
 
 // ListRecords reads every name of the account id, and returns the results in the order of the names, except ErrNotFound.
+// With ErrIncomplete it returns some of them.
 func (c *Client) ListRecords(ctx context.Context, id Owner) ([]Result, error) {
 	names, err := readAccount(ctx, c, id, (*account.Client).ListNames)
-	if err != nil {
-		return nil, wrapError("list records of", id, err)
+	err = wrapError("list records of", id, err)
+	if err != nil && !errors.Is(err, ErrIncomplete) {
+		return nil, err
 	}
 	addresses := make([]Address, len(names))
 	for index, name := range names {
 		addresses[index] = Address{id, name}
 	}
-	return slices.DeleteFunc(c.GetBatch(ctx, addresses), func(result Result) bool { return errors.Is(result.Err, ErrNotFound) }), nil
+	return slices.DeleteFunc(c.GetBatch(ctx, addresses), func(result Result) bool { return errors.Is(result.Err, ErrNotFound) }), err
 }
 
 func readAccount[T any](

@@ -32,6 +32,9 @@ var (
 	// ErrVersionLost accompanies ErrUnavailable if the network has only older versions than one that this client
 	// has returned, whose write was not saved. Reads and watches continue once the owner has written again.
 	ErrVersionLost = lookup.ErrVersionLost
+	// ErrIncomplete accompanies ErrUnavailable if a listing returns only some entries or names: it has timed out, or a
+	// sender has exceeded its capacity. The listing then has those of the other senders.
+	ErrIncomplete = lookup.ErrIncomplete
 	// ErrSignerRevoked means that a device is not one of its account. In a read it accompanies ErrUnavailable: that
 	// device has signed the latest version, and reads succeed again once another one has written.
 	ErrSignerRevoked = lookup.ErrSignerRevoked

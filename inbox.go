@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -140,7 +141,7 @@ func (c *Client) AppendEntry(ctx context.Context, sender *Key, address Address, 
 }
 
 // ListEntries returns, in the order of their IDs, all entries that were saved before the call and are not acknowledged. It
-// may also return entries whose append is in progress or has an unknown outcome.
+// may also return entries whose append is in progress or has an unknown outcome. With ErrIncomplete it returns some entries.
 func (c *Client) ListEntries(ctx context.Context, address Address) ([]Entry, error) {
 	entries, err := runOnInbox(ctx, c, "list", address, func(inboxes *inbox.Client, timeout time.Duration, finish func([]inbox.Entry, error)) env.Cancel {
 		return inboxes.List(identity.ID(address.Owner), address.Name, timeout, finish)
@@ -162,6 +163,36 @@ func (c *Client) AcknowledgeEntries(ctx context.Context, key *Key, name string, 
 	return err
 }
 
+// ReceiveEntries passes each entry of the inbox name of key to handle, and acknowledges those for which it returns nil. The
+// others stay for the next call, and their errors are part of the result. An entry is handled again if its acknowledgement fails.
+// A flood delays no other sender: with ErrIncomplete, the listed entries are handled too.
+func (c *Client) ReceiveEntries(ctx context.Context, key *Key, name string, handle func(Entry) error) error {
+	entries, err := c.ListEntries(ctx, Address{key.Owner(), name})
+	errs := []error{err}
+	var handled []EntryID
+	for _, entry := range entries {
+		err := handle(entry)
+		if err == nil {
+			handled = append(handled, entry.ID)
+		}
+		errs = append(errs, err)
+	}
+	if len(handled) > 0 {
+		errs = append(errs, c.AcknowledgeEntries(ctx, key, name, handled...))
+	}
+	return errors.Join(errs...)
+}
+
+// DiscardOverflow removes, unread, entries of the senders whose flood makes the listings of the inbox name of key incomplete:
+// of the strangers, or of the holders of a ticket. It keeps all other entries, and is safe to repeat.
+func (c *Client) DiscardOverflow(ctx context.Context, key *Key, name string) error {
+	start := func(inboxes *inbox.Client, timeout time.Duration, finish func(any, error)) env.Cancel {
+		return inboxes.DiscardOverflow((*identity.Key)(key), name, timeout, func(err error) { finish(nil, err) })
+	}
+	_, err := runOnInbox(ctx, c, "discard overflow of", Address{key.Owner(), name}, start)
+	return err
+}
+
 // InboxResult is one state of a watched inbox: Entries and Err are those of [Client.ListEntries].
 type InboxResult struct {
 	Entries []Entry
@@ -170,10 +201,13 @@ type InboxResult struct {
 
 // MarshalJSON implements json.Marshaler, in the format of the HTTP API.
 func (r InboxResult) MarshalJSON() ([]byte, error) {
-	fields := map[string]any{"outcome": Result{Err: r.Err}.Outcome(), "entries": r.Entries}
+	fields := struct {
+		Detail  string  `json:"detail,omitzero"`
+		Entries []Entry `json:"entries,omitzero"`
+		Outcome string  `json:"outcome"`
+	}{Outcome: Result{Err: r.Err}.Outcome(), Entries: r.Entries}
 	if r.Err != nil {
-		delete(fields, "entries")
-		fields["detail"] = r.Err.Error()
+		fields.Detail = r.Err.Error()
 	}
 	return json.Marshal(fields)
 }
@@ -193,9 +227,9 @@ func (c *Client) WatchInbox(ctx context.Context, address Address) (<-chan InboxR
 	}), nil
 }
 
-// convertEntries returns nil only with an error.
+// convertEntries returns nil only with another error than ErrIncomplete.
 func convertEntries(entries []inbox.Entry, err error) []Entry {
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrIncomplete) {
 		return nil
 	}
 	converted := make([]Entry, len(entries))

@@ -35,7 +35,7 @@ The first one was no property of inboxes. `Publish` had it too:
 
 ## Not fixed
 
-**Transfers merge the union of the members' items.** That is up to 64 times a capacity from one sender, and has no bound of its own with colluders. Above 65,536 items a listing fails for good. The README lists it.
+**Transfers merge the union of the members' items.** That is up to 64 times a capacity from one sender, and has no bound of its own with colluders. Above 65,536 items a listing fails for good. [Since fixed](overfull-inboxes.md).
 Pruning single items in a handoff would not suffice, because repair spreads whatever three members hold. The cure is a listing of its own for each ticket, so that nobody has to fetch the strangers' entries.
 
 Smaller ones: a change of the limits of a full inbox needs more than the default timeout; revoking a mistyped device succeeds; JavaScript takes `NaN` as a limit for the default; HTTP rejects JSON with a byte order mark, with a clear error.

@@ -6,6 +6,8 @@
  * The control record is a floor: generations below it are dropped, the floor is closed, and later ones are open. The owner
  * raises the floor after it has carried the unacknowledged entries of the closed generation into the next.
  *
+ * With OVERFLOW, a member may omit the entry from its vote, but no acknowledgement. The vote then has a marker.
+ *
  * Checked: a listing has the entry if its append was saved before. With ACKNOWLEDGE, it lacks the entry if an
  * acknowledgement was saved before. With HANDOFF, a checkpoint replaces the group once.
  */
@@ -75,6 +77,17 @@ inline store(floor, version) {
 	fi
 }
 
+#if defined(OVERFLOW) && !defined(WEAK_IGNORE_OVERFLOW_MARKER)
+#define NOTE_MARKER is_partial = true
+#else
+#define NOTE_MARKER skip
+#endif
+#ifdef WEAK_OMIT_ACKNOWLEDGEMENT
+#define MAY_OMIT(version) true
+#else
+#define MAY_OMIT(version) IS_ENTRY(version)
+#endif
+
 inline add_to_listing() {
 #ifdef WEAK_LIST_WITHOUT_CONTROL
 	known_floor = 0;
@@ -83,6 +96,11 @@ inline add_to_listing() {
 #endif
 #ifdef WEAK_LIST_ONLY_COMMON_ENTRIES
 	listed = (IS_QUORUM && listed != versions[m] -> 0 : versions[m])
+#elif defined(OVERFLOW)
+	if
+	:: MAY_OMIT(versions[m]) -> NOTE_MARKER
+	:: listed = MAX(listed, versions[m])
+	fi
 #else
 	listed = MAX(listed, versions[m])
 #endif
@@ -147,7 +165,7 @@ end:
 
 active proctype rotator() {
 	byte m, voters, other, known_floor, listed;
-	bool is_refused;
+	bool is_refused, is_partial;
 start:
 	do
 	:: signed_floor < MAX_FLOOR ->
@@ -171,6 +189,12 @@ start:
 #endif
 #ifndef ACKNOWLEDGE
 		atomic { finish_listing(); known_floor = 0 }
+#endif
+#ifdef OVERFLOW
+		if
+		:: atomic { is_partial -> is_partial = false; listed = 0; goto start }
+		:: else
+		fi;
 #endif
 		if
 #ifndef WEAK_NO_CARRY
@@ -200,7 +224,7 @@ start:
 /* A floor that is signed during a listing can drop an entry whose carried copy the earlier votes lack. */
 active proctype lister() {
 	byte m, voters, other, known_floor, listed, first_floor;
-	bool has_lower_floor;
+	bool has_lower_floor, is_partial;
 end:
 	atomic {
 #ifdef ACKNOWLEDGE
@@ -224,7 +248,7 @@ end:
 #ifdef ACKNOWLEDGE
 		:: else -> assert(!IS_ENTRY(listed))
 #else
-		:: else -> assert(IS_ENTRY(listed))
+		:: else -> assert(IS_ENTRY(listed) || is_partial)
 #endif
 		fi;
 		known_floor = 0; listed = 0; first_floor = 0; has_lower_floor = false

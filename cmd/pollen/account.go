@@ -94,10 +94,7 @@ type listRecordsCommand listDevicesCommand
 func (c *listRecordsCommand) Run(ctx context.Context) error {
 	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
 		results, err := client.ListRecords(ctx, c.Account)
-		if err != nil {
-			return err
-		}
-		return c.printResults(results)
+		return errors.Join(err, c.printResults(results))
 	})
 }
 

@@ -19,6 +19,8 @@ type inboxCommand struct {
 	List        inboxListCommand        `cmd:"" help:"Print the id, sender and quoted value of each entry."`
 	Watch       inboxWatchCommand       `cmd:"" help:"Print the outcome and the entries, and again after each change."`
 	Acknowledge inboxAcknowledgeCommand `cmd:"" help:"Remove entries."`
+
+	DiscardOverflow inboxDiscardCommand `cmd:"" help:"Remove, unread, entries of the senders whose flood makes the listing incomplete."`
 }
 
 // signingFlags are those of the commands that need a key and a client.
@@ -124,10 +126,10 @@ type inboxListCommand struct {
 func (c *inboxListCommand) Run(ctx context.Context) error {
 	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
 		entries, err := client.ListEntries(ctx, pollen.Address(c.Address))
-		if err != nil {
+		if entries == nil {
 			return err
 		}
-		return c.printResult(map[string]any{"entries": entries}, formatEntries(entries))
+		return errors.Join(err, c.printResult(map[string]any{"entries": entries}, formatEntries(entries)))
 	})
 }
 
@@ -178,6 +180,22 @@ type inboxAcknowledgeCommand struct {
 func (c *inboxAcknowledgeCommand) Run(ctx context.Context) error {
 	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
 		err := client.AcknowledgeEntries(ctx, key, string(c.Name), c.IDs...)
+		if err != nil {
+			return err
+		}
+		return c.printResult(struct{}{}, "")
+	})
+}
+
+type inboxDiscardCommand struct {
+	signingFlags
+
+	Name recordName `arg:"" help:"The name of the inbox."`
+}
+
+func (c *inboxDiscardCommand) Run(ctx context.Context) error {
+	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
+		err := client.DiscardOverflow(ctx, key, string(c.Name))
 		if err != nil {
 			return err
 		}

@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/secret"
 )
 
 const inboxName, presenceLifetime, fileLifetime = "messages", 5 * time.Minute, 14 * 24 * time.Hour
+
+// The JSON encoding of the types below cannot fail, so its errors are ignored.
 
 // device is one installation. A real one keeps its fields on disk.
 type device struct {
@@ -20,19 +23,19 @@ type device struct {
 	key     *pollen.Key
 	account pollen.Owner
 	// secret is shared by the user's devices when they are paired, and replaced when one is lost.
-	secret   secret
+	secret   secret.Secret
 	contacts map[pollen.Owner]contact
 }
 
 // profile is the only record in the clear. It tells senders where to write, and how to encrypt.
 type profile struct {
 	Inbox     pollen.Address
-	PublicKey []byte
+	PublicKey secret.PublicKey
 }
 
 // contact is what a user gives to another, who may then see the user's presence and write without work.
 type contact struct {
-	PresenceKey secret
+	PresenceKey secret.Secret
 	Inbox       pollen.Address
 	Ticket      pollen.Ticket
 }
@@ -43,10 +46,10 @@ type message struct {
 	Text    string              `json:",omitzero"`
 	Contact *contact            `json:",omitzero"`
 	File    *pollen.BlobAddress `json:",omitzero"`
-	FileKey secret              `json:",omitzero"`
+	FileKey secret.Secret       `json:",omitzero"`
 }
 
-func (d *device) getInboxKey() *pollen.Key { return pollen.NewKeyFromSeed(d.secret.derive("inbox")) }
+func (d *device) getInboxKey() *pollen.Key { return pollen.NewKeyFromSeed(d.secret.Derive("inbox")) }
 
 func (d *device) getInbox() pollen.Address {
 	return pollen.Address{Owner: d.getInboxKey().Owner(), Name: inboxName}
@@ -54,14 +57,15 @@ func (d *device) getInbox() pollen.Address {
 
 // replaceSecret sets up a new account, or one that has revoked a device. It rewrites every name that the thief could have.
 func (d *device) replaceSecret(ctx context.Context) error {
-	d.secret = generateSecret()
+	d.secret = secret.Generate()
 	err := d.client.CreateInbox(ctx, d.getInboxKey(), inboxName)
 	if err != nil {
 		return err
 	}
-	public, _ := json.Marshal(profile{d.getInbox(), d.secret.getPrivateKey().PublicKey().Bytes()}) // It has no type that can fail.
+	public, _ := json.Marshal(profile{d.getInbox(), d.secret.PublicKey()})
+	contacts, _ := d.secret.EncryptJSON(d.contacts)
 	_, profileErr := d.client.Put(ctx, d.key, "profile", public, pollen.InAccount(d.account))
-	_, contactsErr := d.client.Put(ctx, d.key, "contacts", d.secret.encrypt(d.contacts), pollen.InAccount(d.account))
+	_, contactsErr := d.client.Put(ctx, d.key, "contacts", contacts, pollen.InAccount(d.account))
 	_, presenceErr := d.client.Delete(ctx, d.key, "presence", pollen.InAccount(d.account))
 	err = errors.Join(profileErr, contactsErr, presenceErr)
 	for account := range d.contacts {
@@ -76,9 +80,12 @@ func (d *device) syncContacts(ctx context.Context, added map[pollen.Owner]contac
 		if current == nil {
 			return nil, pollen.ErrNotFound
 		}
-		err := d.secret.decrypt(current.Value, &d.contacts)
+		err := d.secret.DecryptJSON(current.Value, &d.contacts)
+		if err != nil {
+			return nil, err
+		}
 		maps.Copy(d.contacts, added)
-		return d.secret.encrypt(d.contacts), err
+		return d.secret.EncryptJSON(d.contacts)
 	}, pollen.InAccount(d.account), pollen.Idempotent())
 	return err
 }
@@ -86,7 +93,7 @@ func (d *device) syncContacts(ctx context.Context, added map[pollen.Owner]contac
 // introduce requests a contact, accepts one, or tells one of a new secret.
 func (d *device) introduce(ctx context.Context, to pollen.Owner, text string) error {
 	ticket := d.client.IssueTicket(d.getInboxKey(), inboxName, to.String())
-	return d.send(ctx, to, message{Text: text, Contact: &contact{d.secret.derive("presence"), d.getInbox(), ticket}})
+	return d.send(ctx, to, message{Text: text, Contact: &contact{d.secret.Derive("presence"), d.getInbox(), ticket}})
 }
 
 // send needs no device of the recipient to be online.
@@ -100,7 +107,8 @@ func (d *device) send(ctx context.Context, to pollen.Owner, m message) error {
 		return err
 	}
 	m.From = d.account
-	sealed, err := seal(recipient.PublicKey, d.key.Owner(), m)
+	plaintext, _ := json.Marshal(m)
+	sealed, err := secret.Seal(recipient.PublicKey, d.key.Owner(), plaintext)
 	if err != nil {
 		return err
 	}
@@ -114,22 +122,21 @@ func (d *device) send(ctx context.Context, to pollen.Owner, m message) error {
 
 // receive passes each waiting message to show, at least once. One that fails stays, and does not delay the others.
 func (d *device) receive(ctx context.Context, show func(message) error) error {
-	entries, err := d.client.ListEntries(ctx, d.getInbox())
-	for _, entry := range entries {
-		showErr := d.showEntry(ctx, entry, show)
+	return d.client.ReceiveEntries(ctx, d.getInboxKey(), inboxName, func(entry pollen.Entry) error {
+		err := d.showEntry(ctx, entry, show)
 		// Neither a missing account nor an expired file would be found later.
-		if showErr == nil || errors.Is(showErr, pollen.ErrNotFound) {
-			showErr = d.client.AcknowledgeEntries(ctx, d.getInboxKey(), inboxName, entry.ID)
+		if errors.Is(err, pollen.ErrNotFound) {
+			return nil
 		}
-		err = errors.Join(err, showErr)
-	}
-	return err
+		return err
+	})
 }
 
 // showEntry skips a message that no current device of its account has sent.
 func (d *device) showEntry(ctx context.Context, entry pollen.Entry, show func(message) error) error {
 	var m message
-	isReadable := d.secret.open(entry, &m) == nil && m.From.IsAccount()
+	plaintext, err := d.secret.Open(entry)
+	isReadable := err == nil && json.Unmarshal(plaintext, &m) == nil && m.From.IsAccount()
 	if !isReadable {
 		return nil
 	}
@@ -141,33 +148,33 @@ func (d *device) showEntry(ctx context.Context, entry pollen.Entry, show func(me
 }
 
 func (d *device) publishPresence(ctx context.Context, state string) error {
-	value := d.secret.derive("presence").encrypt(state)
+	value, _ := d.secret.Derive("presence").EncryptJSON(state)
 	_, err := d.client.Put(ctx, d.key, "presence", value, pollen.InAccount(d.account), pollen.WithLifetime(presenceLifetime))
 	return err
 }
 
 // readPresence interprets a result of Get or Watch for the name "presence" of a contact.
 func (d *device) readPresence(result pollen.Result) (state string) {
-	if result.Err != nil || d.contacts[result.Address.Owner].PresenceKey.decrypt(result.Record.Value, &state) != nil {
+	if result.Err != nil || d.contacts[result.Address.Owner].PresenceKey.DecryptJSON(result.Record.Value, &state) != nil {
 		return "offline"
 	}
 	return state
 }
 
 func (d *device) shareFile(ctx context.Context, to pollen.Owner, name string, content []byte) error {
-	key := generateSecret()
-	address, err := d.client.PutLargeValue(ctx, d.key, bytes.NewReader(key.encrypt(content)), nil, pollen.WithLifetime(fileLifetime))
+	key := secret.Generate()
+	address, err := d.client.PutLargeValue(ctx, d.key, bytes.NewReader(key.Encrypt(content)), nil, pollen.WithLifetime(fileLifetime))
 	if err != nil {
 		return err
 	}
 	return d.send(ctx, to, message{Text: name, File: &address, FileKey: key})
 }
 
-func (d *device) openFile(ctx context.Context, m message) (content []byte, err error) {
+func (d *device) openFile(ctx context.Context, m message) ([]byte, error) {
 	var encrypted bytes.Buffer
-	err = d.client.GetLargeValue(ctx, *m.File, &encrypted)
-	if err == nil {
-		err = m.FileKey.decrypt(encrypted.Bytes(), &content)
+	err := d.client.GetLargeValue(ctx, *m.File, &encrypted)
+	if err != nil {
+		return nil, err
 	}
-	return content, err
+	return m.FileKey.Decrypt(encrypted.Bytes())
 }

@@ -4,7 +4,6 @@ import { PollenError, hasCode, replaceErrorWithNull } from "./error.js";
 import {
   type AppendOptions,
   type Entry,
-  type EntryJson,
   type InboxLimits,
   type InboxResult,
   MAX_ACKNOWLEDGED_COUNT,
@@ -310,6 +309,9 @@ export class PollenClient {
   /** Saves the inbox name of the peer's owner, to which anyone can append. An existing inbox keeps its entries and gets the limits. */
   async createInbox(name: string, options: InboxLimits & RequestOptions = {}): Promise<void> {
     const { strangerCapacity, ticketCapacity, workBits } = options;
+    if (![strangerCapacity, ticketCapacity, workBits].every((limit) => limit === undefined || Number.isInteger(limit))) {
+      throw new PollenError("invalid", `limits are ${[strangerCapacity, ticketCapacity, workBits]}, expected integers`);
+    }
     const body = JSON.stringify({ stranger_capacity: strangerCapacity, ticket_capacity: ticketCapacity, work_bits: workBits });
     await this.#callAsOwner({ method: "PUT", path: `/v1/inboxes/${encodePath("self", name)}`, body }, options);
   }
@@ -330,7 +332,35 @@ export class PollenClient {
   /** Returns all saved entries that are not acknowledged. It fails with the code "not_found" if there is no such inbox. */
   async listEntries(address: string, options?: RequestOptions): Promise<Entry[]> {
     const request: ApiRequest = { method: "GET", path: `/v1/inboxes/${this.#encodeAddress(address)}` };
-    return decodeEntries((await this.#connection.callJson<{ entries: EntryJson[] }>(request, new Deadline(options))).entries);
+    return this.#list(request, "entries", decodeEntries, options);
+  }
+
+  /**
+   * Passes each entry of the inbox name to handle, and acknowledges those for which it does not throw. The others stay for the
+   * next call, which then fails with the first error. The entries of an incomplete listing are handled too.
+   */
+  async receiveEntries(name: string, handle: (entry: Entry) => unknown, options?: RequestOptions): Promise<void> {
+    const errors: unknown[] = [];
+    const entries = await this.listEntries(`self/${name}`, options).catch((error) => {
+      errors.push(error);
+      return (error as PollenError).entries ?? [];
+    });
+    const handled: string[] = [];
+    for (const entry of entries) {
+      try {
+        await handle(entry);
+        handled.push(entry.id);
+      } catch (error) {
+        errors.push(error);
+      }
+    }
+    await this.acknowledgeEntries(name, handled, options);
+    if (errors.length > 0) throw errors[0];
+  }
+
+  /** Removes, unread, entries of the senders whose flood makes the listings of the inbox name incomplete. */
+  async discardOverflow(name: string, options: RequestOptions = {}): Promise<void> {
+    await this.#callAsOwner({ method: "DELETE", path: `/v1/inbox-overflow/${encodePath("self", name)}` }, options);
   }
 
   /** Removes entries from the inbox name of the peer's owner. It is safe to repeat. */
@@ -377,8 +407,24 @@ export class PollenClient {
   /** Returns one result for each name of account that is not deleted or expired. */
   async listRecords(account: string, options?: RequestOptions): Promise<Result[]> {
     const request: ApiRequest = { method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}/records` };
-    const { results } = await this.#connection.callJson<{ results: ResultJson[] }>(request, new Deadline(options));
-    return results.map((json) => this.#verifyResult(json.address, json));
+    const verifyResults = (results: ResultJson[]) => results.map((json) => this.#verifyResult(json.address, json));
+    return this.#list(request, "results", verifyResults, options);
+  }
+
+  /** Returns the decoded field of the response. The error of an incomplete listing gets that field too. */
+  async #list<Json, Item>(
+    request: ApiRequest,
+    field: "entries" | "results",
+    decode: (items: Json[]) => Item[],
+    options?: RequestOptions,
+  ): Promise<Item[]> {
+    type Body = Record<typeof field, Json[]>;
+    try {
+      return decode((await this.#connection.callJson<Body>(request, new Deadline(options)))[field]);
+    } catch (error) {
+      const items = error instanceof PollenError && (error.cause as Body | undefined)?.[field];
+      throw items ? Object.assign(error, { [field]: decode(items) }) : error;
+    }
   }
 
   /** Makes a request that only the peer's key can sign. */

@@ -133,7 +133,7 @@ export class Connection {
     if (!response) return this.#open(endpoint, apiRequest, timeout, signal);
     if (response.statusCode === 200) return response;
     const problem = JSON.parse((await buffer(response)).toString());
-    throw new PollenError(problem.code, problem.detail, { outcomeUnknown: problem.outcome_unknown });
+    throw new PollenError(problem.code, problem.detail, { outcomeUnknown: problem.outcome_unknown, cause: problem });
   }
 }
 

@@ -1,3 +1,6 @@
+import type { Entry } from "./inbox.js";
+import type { Result } from "./result.js";
+
 /** The causes of the HTTP API's problem documents, "connection" for a peer that does not answer, and "version_lost" of a watch. */
 export type ErrorCode =
   | "invalid"
@@ -23,6 +26,10 @@ export class PollenError extends Error {
   override readonly name = "PollenError";
   /** Whether the failed write may still take effect. It never replaces a write that begins later. */
   readonly outcomeUnknown: boolean;
+  /** Set if listEntries is "unavailable" because it has only these entries. */
+  entries?: Entry[];
+  /** The same for listRecords. */
+  results?: Result[];
 
   constructor(
     readonly code: ErrorCode,

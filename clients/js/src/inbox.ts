@@ -30,7 +30,9 @@ export interface Entry {
 
 export type EntryJson = Omit<Entry, "value"> & { value: string };
 
-type InboxState<Item> = { outcome: "ok"; entries: Item[] } | { outcome: "not_found" | "quota" | "unavailable"; detail: string };
+/** An incomplete listing is "unavailable", and has some entries. */
+type InboxState<Item> =
+  { outcome: "ok"; entries: Item[] } | { outcome: "not_found" | "quota" | "unavailable"; detail: string; entries?: Item[] };
 
 export type InboxResult = InboxState<Entry>;
 
@@ -48,8 +50,9 @@ export async function* streamInbox(
   let previousSummary: string | undefined;
   const openStream = () => openEventStream<InboxState<EntryJson>>(connection, { method: "GET", path }, signal);
   for await (const state of streamResults(openStream, describeOutage, signal)) {
-    const summary = state.outcome === "ok" ? state.entries.map(({ id }) => id).join() : state.outcome;
-    if (summary !== previousSummary) yield state.outcome === "ok" ? { ...state, entries: decodeEntries(state.entries) } : state;
+    const summary = `${state.outcome} ${state.entries?.map(({ id }) => id)}`;
+    const decoded = state.entries ? { ...state, entries: decodeEntries(state.entries) } : state;
+    if (summary !== previousSummary) yield decoded as InboxResult;
     previousSummary = summary;
   }
 }

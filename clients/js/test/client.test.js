@@ -54,6 +54,24 @@ test("appends, lists, watches and acknowledges entries", async () => {
   assert.deepEqual(await writer.listEntries(address), []);
 });
 
+test("receives the entries of an incomplete listing, and keeps one whose handler throws", async () => {
+  const address = `${reader.owner}/flooded`;
+  await assert.rejects(reader.createInbox("flooded", { workBits: NaN }), { code: "invalid" });
+  await reader.createInbox("flooded", { strangerCapacity: 1000, workBits: -1 });
+  for (let round = 0; round < 65; round++) {
+    await Promise.all(Array.from({ length: 8 }, () => writer.appendEntry(address, "")));
+  }
+  const id = await writer.appendEntry(address, "contact", { ticket: await reader.issueTicket("flooded", "contact") });
+  await reader.createInbox("flooded", { strangerCapacity: 1 });
+  const failure = await reader.listEntries(address).catch((error) => error);
+  assert.equal(failure.code, "unavailable");
+  assert.ok(failure.entries.some((/** @type {{value: Buffer}} */ { value }) => String(value) === "contact"));
+  const receiving = reader.receiveEntries("flooded", (entry) => assert.notEqual(entry.id, id));
+  await assert.rejects(receiving, { code: "unavailable" });
+  await reader.discardOverflow("flooded");
+  assert.deepEqual(await reader.listEntries(address), [{ id, sender: writer.owner, value: Buffer.from("contact") }]);
+});
+
 test("writes in an account until the device is revoked", async () => {
   const { account } = await reader.createAccount([writer.owner]);
   assert.equal(account, deriveAccount(reader.owner));

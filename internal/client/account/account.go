@@ -188,12 +188,13 @@ func (c *Client) ListDevices(account identity.ID, timeout time.Duration, onDone 
 }
 
 // ListNames passes the sorted names to onDone that had a saved record before the call, except validly deleted ones.
+// With lookup.ErrIncomplete it passes some of them.
 func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone func([]string, error)) env.Cancel {
 	return c.Lookup.List(record.DeriveKey(account, ""), lookup.ListOptions{Timeout: timeout}, func(listing *quorum.Listing, err error) {
-		if err == nil {
-			err = checkControl(listing.GetControl().Record, nil)
+		if err == nil || errors.Is(err, lookup.ErrIncomplete) {
+			err = cmp.Or(checkControl(listing.GetControl().Record, nil), err)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, lookup.ErrIncomplete) {
 			onDone(nil, err)
 			return
 		}
@@ -205,7 +206,7 @@ func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone fu
 			}
 		}
 		slices.Sort(names)
-		onDone(names, nil)
+		onDone(names, err)
 	})
 }
 

@@ -279,6 +279,25 @@ func TestNamesOfARevokedDeviceDoNotCount(t *testing.T) {
 	require.Len(t, names, record.MaxAccountNames+1)
 }
 
+// Transfers merge the names that a thief has given to single members.
+func TestMergedNamesOfARevokedDeviceHideNoLaterName(t *testing.T) {
+	slowtest.Skip(t)
+	f := startFixture(t, 4)
+	template := f.requirePut(laptop, "first", "")
+	for index := range 65 * record.MaxAccountNames {
+		if index%1024 == 0 {
+			// A store limits its unsynchronized writes.
+			f.RunFor(time.Second)
+		}
+		f.StoreRecord(f.signLast(template, fmt.Sprint(index)), f.members)
+	}
+	f.revokeLaptop()
+	f.requirePut(phone, "new", "")
+	names, err := f.listNames()
+	require.ErrorIs(t, err, lookup.ErrIncomplete)
+	require.Contains(t, names, "new")
+}
+
 func TestDeletionFreesAllNamesForGood(t *testing.T) {
 	f := startFixture(t, 4)
 	p := f.AddReader(f.proof)

@@ -1,7 +1,6 @@
 package inbox_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -67,20 +65,115 @@ func TestStrangerThatFillsEachMemberWithOtherEntriesBlocksNoListing(t *testing.T
 	f.acknowledge(id)
 }
 
-// A handoff merges the entries of the previous test.
-func TestKnownBugMergedEntriesOfAStrangerDelayAListing(t *testing.T) {
+// storeFlood gives members what a handoff merges after the previous test.
+func (f *fixture) storeFlood(members []*static.Peer, ticket *record.Ticket) []record.ItemID {
+	return f.storeEntries(members, f.signEntries(ticket, 3, 0, 64*int(testLimits.StrangerCapacity)))
+}
+
+func TestMergedFloodDelaysNoOtherSender(t *testing.T) {
+	slowtest.Skip(t)
+	for _, hasTicket := range []bool{false, true} {
+		f := startFixture(t, 7, testLimits)
+		var ticket *record.Ticket
+		if hasTicket {
+			ticket = record.IssueTicket(f.Parameters.ID, f.Owner, inboxName, "public link")
+		}
+		flood := f.storeFlood(f.members, ticket)
+		kept, acknowledged := f.appendWithTicket("contact"), f.appendWithTicket("contact")
+		f.acknowledge(acknowledged, flood[0])
+
+		startedAt := f.Now()
+		entries, err := f.tryList(f.addClient())
+		require.ErrorIs(t, err, lookup.ErrIncomplete)
+		require.ErrorIs(t, err, lookup.ErrUnavailable)
+		require.Less(t, f.Now()-startedAt, 5*time.Second)
+		t.Log("first listing:", f.Now()-startedAt)
+		require.Contains(t, collectIDs(entries), kept)
+		require.NotContains(t, collectIDs(entries), acknowledged)
+		require.NotContains(t, collectIDs(entries), flood[0])
+
+		require.NoError(t, static.Await(f.Cluster, func(onDone func(error)) { f.owner.DiscardOverflow(f.Owner, inboxName, 0, onDone) }))
+		require.Equal(t, []record.ItemID{kept}, f.listIDs())
+	}
+}
+
+func TestRotationDropsNoEntryThatTheListingOmits(t *testing.T) {
+	slowtest.Skip(t)
+	f := startFixture(t, 4, testLimits)
+	ids := f.storeEntries(f.members, f.signEntries(nil, 2, 0, 600))
+	require.ErrorIs(t, f.create(record.InboxLimits{StrangerCapacity: 1}), lookup.ErrIncomplete)
+	f.acknowledge(ids[:500]...)
+	f.rotate(3)
+	require.ElementsMatch(t, ids[500:], f.listIDs())
+}
+
+func TestAcknowledgementsOfAFloodAreLimited(t *testing.T) {
+	slowtest.Skip(t)
+	f := startFixture(t, 4, testLimits)
+	flood := f.storeEntries(f.members, f.signEntries(nil, 3, 0, 5000))
+	ids := append(flood[:4100], f.appendWithTicket("contact"))
+	err := static.Await(f.Cluster, func(onDone func(error)) { f.owner.Acknowledge(f.Owner, inboxName, ids, 5*time.Minute, onDone) })
+	require.ErrorIs(t, err, lookup.ErrQuota)
+	entries, _ := f.tryList(f.addClient())
+	require.NotEmpty(t, entries)
+	require.NotContains(t, collectIDs(entries), ids[4100])
+}
+
+// The quorum needs one overfull member, which cannot vouch for the strangers' entries, and which may be faulty.
+func TestOneOverfullMemberOfABareQuorumBlocksNoContact(t *testing.T) {
 	slowtest.Skip(t)
 	f := startFixture(t, 7, testLimits)
-	f.storeEntries(f.members, f.signEntries(nil, 3, 0, 64*int(testLimits.StrangerCapacity)))
 	id := f.appendWithTicket("contact")
+	f.storeEntries(f.members[:1], f.signEntries(nil, 3, 0, 600))
+	require.Contains(t, f.listIDs(), id)
+	for _, member := range f.members[5:] {
+		member.Intercept = func(*rpc.Request) bool { return true }
+	}
+	entries, err := f.tryList(f.addClient())
+	require.ErrorIs(t, err, lookup.ErrIncomplete)
+	require.Contains(t, collectIDs(entries), id)
+}
+
+func TestListingThatTimesOutHasTheEntriesOfSmallSenders(t *testing.T) {
+	slowtest.Skip(t)
+	f := startFixture(t, 4, record.InboxLimits{StrangerCapacity: record.MaxInboxCapacity, TicketCapacity: 1})
+	f.storeEntries(f.members, f.signEntries(nil, 3, 0, 2*record.MaxInboxCapacity))
+	expected := []record.ItemID{f.appendWithTicket("a"), f.appendWithTicket("b"), f.appendWithTicket("c"), f.appendWithTicket("d")}
 	entries, err := f.tryList(f.owner)
-	knownbug.ExpectFailure(t, "timeout", func(t require.TestingT) { require.NoError(t, err) }, func() {
-		for attemptCount := 1; err != nil && attemptCount < 6; attemptCount++ {
-			entries, err = f.tryList(f.owner)
-		}
-		require.NoError(t, err)
-		require.True(t, slices.Contains(collectIDs(entries), id))
+	require.ErrorIs(t, err, lookup.ErrIncomplete)
+	require.Subset(t, collectIDs(entries), expected)
+	for attemptCount := 1; err != nil && attemptCount < 4; attemptCount++ {
+		entries, err = f.tryList(f.owner)
+	}
+	require.NoError(t, err)
+	require.Len(t, entries, 2*record.MaxInboxCapacity+len(expected))
+}
+
+func TestWatchOfAnOverfullInboxDeliversTheEntriesOfContacts(t *testing.T) {
+	slowtest.Skip(t)
+	f := startFixture(t, 7, testLimits)
+	f.storeEntries(f.members, f.signEntries(nil, 3, 0, 600))
+	var latest []inbox.Entry
+	f.owner.Watch(f.Owner.ID(), inboxName, nil, func(entries []inbox.Entry, err error) {
+		require.ErrorIs(t, err, lookup.ErrIncomplete)
+		latest = entries
 	})
+	f.RunFor(10 * time.Second)
+	id := f.appendWithTicket("contact")
+	f.RunFor(3 * time.Second)
+	require.Contains(t, collectIDs(latest), id)
+
+	pageCount := 0
+	for _, member := range f.members {
+		member.Intercept = func(request *rpc.Request) bool {
+			if _, isPage := request.Message.(*message.ListingRequest); isPage {
+				pageCount++
+			}
+			return false
+		}
+	}
+	f.RunFor(5 * time.Minute)
+	require.Less(t, pageCount, 150, "an idle watch lists only at its periodic checks")
 }
 
 // A transfer merges the entries that each member has accepted within the capacity of the ticket.

@@ -8,6 +8,7 @@ package inbox
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -58,20 +59,26 @@ func (o *operation) getRemainingTime() time.Duration {
 	return max(o.deadline-o.Env.Now(), time.Nanosecond)
 }
 
-// list passes the listing to onDone also with lookup.ErrNotFound and lookup.ErrReopened.
-func (o *operation) list(minControl uint64, onDone func(*quorum.Listing, error)) {
-	options := lookup.ListOptions{Timeout: o.getRemainingTime(), MinControl: minControl}
+// list passes the listing to onDone also with lookup.ErrNotFound, lookup.ErrReopened and lookup.ErrIncomplete.
+func (o *operation) list(options lookup.ListOptions, onDone func(*quorum.Listing, error)) {
+	options.Timeout = o.getRemainingTime()
 	o.cancelStep = o.Lookup.List(o.getKey(), options, func(listing *quorum.Listing, err error) {
-		onDone(listing, checkExistence(listing, err))
+		onDone(listing, checkListing(listing, err))
 	})
 }
 
-func checkExistence(listing *quorum.Listing, err error) error {
-	if err == nil && listing.GetControl().Record == nil {
+func checkListing(listing *quorum.Listing, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case listing.GetControl().Record == nil:
 		return errNoInbox
 	}
-	return err
+	return lookup.CheckCompleteness(listing)
 }
+
+// hasItems reports whether a listing with err is complete or partial.
+func hasItems(err error) bool { return err == nil || errors.Is(err, lookup.ErrIncomplete) }
 
 var errNoInbox = fmt.Errorf("%w: the owner has not created this inbox", lookup.ErrNotFound)
 
@@ -93,21 +100,23 @@ func getGeneration(r *record.Record) uint64 {
 	return generation
 }
 
-// List passes every entry to onDone whose append was saved before the call, unless it is acknowledged.
+// List passes every entry to onDone whose append was saved before the call, unless it is acknowledged. With
+// lookup.ErrIncomplete it passes some of them.
 func (c *Client) List(owner identity.ID, name string, timeout time.Duration, onDone func([]Entry, error)) env.Cancel {
 	o := c.newOperation(owner, name, timeout)
-	o.list(0, func(listing *quorum.Listing, err error) { onDone(convertListing(listing, err)) })
+	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) { onDone(convertListing(listing, err)) })
 	return o.stop
 }
 
 // Watch passes the result of List to onChange, and again whenever it changes. It follows lookup.Client.WatchUntil.
 func (c *Client) Watch(owner identity.ID, name string, hasEnded func() bool, onChange func([]Entry, error)) env.Cancel {
 	var previous []Entry
-	hasPrevious := false
+	hasPrevious, wasComplete := false, false
 	return c.Lookup.WatchUntil(record.DeriveListingKey(record.DeriveInboxKey(owner, name)), hasEnded, func(result lookup.GetResult) {
-		entries, err := convertListing(result.Listing, checkExistence(result.Listing, result.Err))
-		isRepeated := hasPrevious && err == nil && slices.EqualFunc(entries, previous, func(a, b Entry) bool { return a.ID == b.ID })
-		previous, hasPrevious = entries, err == nil
+		entries, err := convertListing(result.Listing, checkListing(result.Listing, result.Err))
+		isRepeated := hasPrevious && hasItems(err) && wasComplete == (err == nil) &&
+			slices.EqualFunc(entries, previous, func(a, b Entry) bool { return a.ID == b.ID })
+		previous, hasPrevious, wasComplete = entries, hasItems(err), err == nil
 		if !isRepeated {
 			onChange(entries, err)
 		}
@@ -116,7 +125,7 @@ func (c *Client) Watch(owner identity.ID, name string, hasEnded func() bool, onC
 
 // convertListing returns the entries of listing in the order of their IDs.
 func convertListing(listing *quorum.Listing, err error) (entries []Entry, _ error) {
-	if err != nil {
+	if !hasItems(err) {
 		return nil, err
 	}
 	for _, item := range listing.ListItems() {
@@ -126,5 +135,5 @@ func convertListing(listing *quorum.Listing, err error) (entries []Entry, _ erro
 			entries = append(entries, Entry{record.GetItemID(item.Key), envelope.Sender, envelope.Payload})
 		}
 	}
-	return entries, nil
+	return entries, err
 }

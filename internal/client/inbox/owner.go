@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,10 @@ const (
 	minRotationInterval                = 5 * time.Second
 	// rotationTimeout suffices for carrying the largest inbox at 10 entries a second.
 	rotationTimeout = 15 * time.Minute
+	// maxFloodAcknowledgements limits the size of an overfull inbox, in which no rotation frees the acknowledgements.
+	maxFloodAcknowledgements = 4096
+	// maxDiscardRotations retire every generation that has accepted entries.
+	maxDiscardRotations = 1 + record.OpenGenerationCount
 )
 
 // DefaultLimits are those of an inbox whose owner names none.
@@ -35,11 +40,13 @@ type ownerOperation struct {
 	*operation
 
 	key *identity.Key
+	// discardsOverflow lets a rotation drop the entries of the senders that have exceeded their capacity.
+	discardsOverflow bool
 }
 
 // Create saves the inbox with limits, which must be valid. An existing one keeps its entries.
 func (c *Client) Create(owner *identity.Key, name string, limits record.InboxLimits, timeout time.Duration, onDone func(error)) env.Cancel {
-	o := ownerOperation{c.newOperation(owner.ID(), name, timeout), owner}
+	o := ownerOperation{operation: c.newOperation(owner.ID(), name, timeout), key: owner}
 	o.create(limits, onDone)
 	return o.stop
 }
@@ -53,18 +60,42 @@ func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
 			o.create(limits, onDone)
 		}
 	}
-	o.list(0, func(listing *quorum.Listing, err error) {
+	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) {
 		switch {
 		case errors.Is(err, lookup.ErrNotFound) || errors.Is(err, lookup.ErrReopened):
 			eraFloor, _ := record.SplitInboxSequence(uint64(listing.Era) << record.EraShift)
 			o.write(o.signControl(eraFloor+1, limits, true), nil, repeat)
-		case err != nil:
+		case !hasItems(err):
 			onDone(err)
 		case listing.GetControl().Record.DecodeInboxControl().InboxLimits == limits:
 			o.write(listing.GetControl().Record, nil, onDone)
 		default:
 			o.rotate(listing.GetControl().Record, limits, repeat)
 		}
+	})
+}
+
+// DiscardOverflow removes entries of the strangers, or of a ticket, until they no longer exceed what members list.
+func (c *Client) DiscardOverflow(owner *identity.Key, name string, timeout time.Duration, onDone func(error)) env.Cancel {
+	o := ownerOperation{operation: c.newOperation(owner.ID(), name, timeout), key: owner, discardsOverflow: true}
+	o.discardOverflow(maxDiscardRotations, onDone)
+	return o.stop
+}
+
+func (o ownerOperation) discardOverflow(rotationCount int, onDone func(error)) {
+	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) {
+		if !hasItems(err) || len(listing.OverfullTags) == 0 || rotationCount == 0 {
+			onDone(err)
+			return
+		}
+		control := listing.GetControl().Record
+		o.rotate(control, control.DecodeInboxControl().InboxLimits, func(err error) {
+			if err != nil && !errors.Is(err, record.ErrInvalid) {
+				onDone(err)
+			} else {
+				o.discardOverflow(rotationCount-1, onDone)
+			}
+		})
 	})
 }
 
@@ -83,7 +114,7 @@ func (o ownerOperation) signControl(floor uint64, limits record.InboxLimits, cha
 
 // Acknowledge removes the entries of ids for good. An ID that is not in the inbox is no error.
 func (c *Client) Acknowledge(owner *identity.Key, name string, ids []record.ItemID, timeout time.Duration, onDone func(error)) env.Cancel {
-	o := ownerOperation{c.newOperation(owner.ID(), name, timeout), owner}
+	o := ownerOperation{operation: c.newOperation(owner.ID(), name, timeout), key: owner}
 	if slices.Contains(ids, record.ItemID{}) {
 		return c.Env.After(0, func() { onDone(fmt.Errorf("%w: an entry id is zero", record.ErrInvalid)) })
 	}
@@ -92,15 +123,20 @@ func (c *Client) Acknowledge(owner *identity.Key, name string, ids []record.Item
 }
 
 func (o ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
-	o.list(0, func(listing *quorum.Listing, err error) {
-		if err != nil {
+	o.list(lookup.ListOptions{PartialTimeout: o.getRemainingTime() / 2}, func(listing *quorum.Listing, err error) {
+		if !hasItems(err) {
 			onDone(err)
 			return
 		}
-		control, after := listing.GetControl().Record, listing.Clone()
+		control, after, acknowledgedCount := listing.GetControl().Record, listing.Clone(), countAcknowledged(listing)
 		var acknowledgements []*record.Record
+		var quotaErr error
 		for _, id := range ids {
 			key, generation := record.DeriveItemKey(o.getKey(), id), getGeneration(control)+acknowledgementLead
+			if listing.IsOverfull(key) && acknowledgedCount+len(acknowledgements) >= maxFloodAcknowledgements {
+				quotaErr = fmt.Errorf("%w: the overfull inbox has %d acknowledgements: discard its overflow", lookup.ErrQuota, maxFloodAcknowledgements)
+				continue
+			}
 			// Only a faulty member stores an entry of a future generation.
 			if entry := listing.GetRecord(key); entry != nil {
 				generation = max(generation, getGeneration(entry))
@@ -113,13 +149,23 @@ func (o ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
 			switch {
 			case errors.Is(err, record.ErrInvalid):
 				o.acknowledge(ids, onDone)
-			case err != nil || !o.isRotationDue(after):
-				onDone(err)
+			case err != nil || listing.IsPartial || !o.isRotationDue(after):
+				onDone(cmp.Or(err, quotaErr))
 			default:
 				o.startRotation(control, func() { onDone(nil) })
 			}
 		})
 	})
+}
+
+func countAcknowledged(listing *quorum.Listing) (count int) {
+	for _, item := range listing.ListItems() {
+		_, state := record.SplitInboxSequence(item.Version.Sequence)
+		if state == record.StateAcknowledged {
+			count++
+		}
+	}
+	return count
 }
 
 // startRotation retires the floor of control, which is saved. onDone runs when that ends, or after half of the remaining time.
@@ -138,7 +184,7 @@ func (o ownerOperation) startRotation(control *record.Record, onDone func()) {
 		o.rotating = map[keyspace.Key]bool{}
 	}
 	o.rotating[o.getKey()] = true
-	rotation := ownerOperation{o.newOperation(o.owner, o.name, rotationTimeout), o.key}
+	rotation := ownerOperation{operation: o.newOperation(o.owner, o.name, rotationTimeout), key: o.key}
 	rotation.retireFloor(control, control.DecodeInboxControl().InboxLimits, func(error) {
 		delete(o.rotating, o.getKey())
 		if isWaiting {
@@ -180,7 +226,10 @@ func (o ownerOperation) rotate(control *record.Record, limits record.InboxLimits
 // retireFloor raises the floor of control, which is saved, unless another device has done so.
 func (o ownerOperation) retireFloor(control *record.Record, limits record.InboxLimits, onDone func(error)) {
 	floor := getGeneration(control)
-	o.list(control.Sequence, func(listing *quorum.Listing, err error) {
+	o.list(lookup.ListOptions{MinControl: control.Sequence}, func(listing *quorum.Listing, err error) {
+		if o.discardsOverflow && hasItems(err) && len(listing.OverfullTags) > 0 {
+			err = nil
+		}
 		if err != nil || listing.GetControl().Version.Sequence != control.Sequence {
 			onDone(err)
 			return
@@ -190,7 +239,7 @@ func (o ownerOperation) retireFloor(control *record.Record, limits record.InboxL
 		for _, item := range listing.ListItems() {
 			r := listing.GetRecord(item.Key)
 			// The copy that another device has carried may not be saved.
-			if r != nil && r.Kind == record.KindEntry && (getGeneration(r) == floor || r.Sequence == sequence) {
+			if r != nil && r.Kind == record.KindEntry && !listing.IsOverfull(item.Key) && (getGeneration(r) == floor || r.Sequence == sequence) {
 				carried = append(carried, o.sign(o.key, record.KindEntry, sequence, r.Value))
 			}
 		}

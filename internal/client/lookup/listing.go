@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,19 +31,38 @@ type ListOptions struct {
 	Timeout time.Duration
 	// MinControl makes only those members count whose control record has at least that sequence.
 	MinControl uint64
+	// PartialTimeout is the time after which a partial listing suffices. Zero selects the last tick before the timeout.
+	PartialTimeout time.Duration
+}
+
+// ErrIncomplete accompanies ErrUnavailable if a listing has only some of the items, of which none was replaced before it began.
+var ErrIncomplete = errors.New("the listing is incomplete")
+
+// CheckCompleteness returns the error of a partial listing.
+func CheckCompleteness(listing *quorum.Listing) error {
+	switch {
+	case len(listing.OverfullTags) > 0:
+		return fmt.Errorf("%w: %w: a sender has exceeded its capacity, and only some of its items are listed", ErrUnavailable, ErrIncomplete)
+	case listing.IsPartial:
+		return fmt.Errorf("%w: %w: timeout after %d items, which the next call need not fetch again", ErrUnavailable, ErrIncomplete, listing.Count())
+	}
+	return nil
 }
 
 // listingRead is the operation of List. Members vote with a digest of their set of items, and it fetches the sets that
 // differ from its own. spec/inbox.pml is the model.
 type listingRead struct {
-	client   *Client
-	key      keyspace.Key
-	options  ListOptions
-	deadline time.Duration
-	onDone   func(*quorum.Listing, error)
-	held     *quorum.Listing
+	client  *Client
+	key     keyspace.Key
+	options ListOptions
+	// From partialAt on, a partial listing ends the operation.
+	deadline, partialAt time.Duration
+	onDone              func(*quorum.Listing, error)
+	held                *quorum.Listing
 	// covered holds the votes whose sets held covers.
 	covered map[record.Version]bool
+	// omittedTags holds the tags of the overflow markers in the set of each vote.
+	omittedTags map[record.Version][]uint32
 
 	// The other fields belong to the current attempt. fetcher is nil until the call has a target.
 	call    *collection.Call
@@ -52,12 +73,13 @@ type listingRead struct {
 }
 
 // List passes the state of the collection of key to onDone, with every item that was saved before the call or a newer
-// version. The listing must not be modified. It is also set with ErrReopened.
+// version. The listing must not be modified. It is also set with ErrReopened and ErrIncomplete.
 func (c *Client) List(key keyspace.Key, options ListOptions, onDone func(*quorum.Listing, error)) env.Cancel {
 	r := &listingRead{
 		client: c, key: record.DeriveListingKey(key), options: options, deadline: c.computeDeadline(options.Timeout),
-		onDone: onDone, held: quorum.NewListing(key), covered: map[record.Version]bool{},
+		onDone: onDone, held: quorum.NewListing(key), covered: map[record.Version]bool{}, omittedTags: map[record.Version][]uint32{},
 	}
+	r.partialAt = c.env.Now() + cmp.Or(options.PartialTimeout, r.deadline-c.env.Now()-listingTickInterval*3/2)
 	cached, found := c.cache.listings.Get(r.key)
 	if found {
 		r.held = cached.Clone()
@@ -148,10 +170,18 @@ func (r *listingRead) Evaluate() bool {
 	f.advance(t.Tally)
 	control := r.held.GetControl().Version
 	switch {
-	case control.Era() > t.Config().Era || !f.isComplete(r.options.MinControl):
+	case control.Era() > t.Config().Era:
 		return t.IsDecisive(r.ListUseful(t))
+	case !f.isComplete(r.options.MinControl):
+		partial := f.buildPartial()
+		if partial == nil {
+			return t.IsDecisive(r.ListUseful(t))
+		}
+		r.finish(t, partial)
 	case control.Sequence == r.initialControl || f.isComplete(control.Sequence):
-		r.finish(t)
+		r.held.OverfullTags, _ = f.listOverfull()
+		r.held.IsPartial = len(r.held.OverfullTags) > 0
+		r.finish(t, r.held)
 	default:
 		// A control record that was signed during the attempt can drop an entry whose carried copy earlier votes lack.
 		r.call.Succeed(t)
@@ -160,12 +190,12 @@ func (r *listingRead) Evaluate() bool {
 	return false
 }
 
-func (r *listingRead) finish(t *collection.Tally) {
+func (r *listingRead) finish(t *collection.Tally, listing *quorum.Listing) {
 	r.call.Succeed(t)
-	r.held.Era = t.Config().Era
-	var err error
-	if !r.held.GetControl().Record.IsValidInEra(r.held.Era) {
+	listing.Era = t.Config().Era
+	err := CheckCompleteness(listing)
+	if !listing.GetControl().Record.IsValidInEra(listing.Era) {
 		err = fmt.Errorf("%w: %w, and collection %.8s has not been created since", ErrUnavailable, ErrReopened, r.key)
 	}
-	r.onDone(r.held, err)
+	r.onDone(listing, err)
 }

@@ -66,17 +66,25 @@ func newSetFetcher(r *listingRead, route *routing.Route) *setFetcher {
 	}
 }
 
-// isComplete applies the read rule to each key: a quorum, whose control records have at least minControl, holds nothing newer
-// than the listing there. The quorums may differ, so entries that a sender has given to few members need not be fetched.
+// isComplete reports whether the listing has every saved item, except those of the overfull tags.
 func (f *setFetcher) isComplete(minControl uint64) bool {
+	_, omitting := f.listOverfull()
+	undecided, hasQuorum := f.listUndecided(minControl, omitting)
+	return hasQuorum && len(undecided) == 0
+}
+
+// listUndecided applies the read rule to each key: a quorum without ignored, whose control records have at least minControl,
+// holds nothing newer than the listing there. The quorums may differ, so entries that a sender has given to few members need
+// not be fetched. Without hasQuorum, no key is decided.
+func (f *setFetcher) listUndecided(minControl uint64, ignored ring.Slots) (undecided []keyspace.Key, hasQuorum bool) {
 	var known ring.Slots
 	for _, set := range f.sets {
 		if set.version.Sequence > minControl && (set.isListed || f.covered[set.version]) {
-			known |= set.voters
+			known |= set.voters &^ ignored
 		}
 	}
 	if !f.votes.IsDecisive(known) {
-		return false
+		return nil, false
 	}
 	newerHolders := map[keyspace.Key]ring.Slots{}
 	for _, set := range f.sets {
@@ -86,17 +94,54 @@ func (f *setFetcher) isComplete(minControl uint64) bool {
 	}
 	// A newer control record can stand for the item of any key.
 	known &^= newerHolders[record.MaskItem(f.key)]
-	for _, holders := range newerHolders {
+	for key, holders := range newerHolders {
 		if !f.votes.IsDecisive(known &^ holders) {
-			return false
+			undecided = append(undecided, key)
 		}
 	}
-	return true
+	return undecided, f.votes.IsDecisive(known)
+}
+
+// listOverfull returns the tags of which an honest voter has omitted items, and the voters that have omitted those of others.
+func (f *setFetcher) listOverfull() (tags []uint32, omitting ring.Slots) {
+	votersByTag := map[uint32]ring.Slots{}
+	for _, set := range f.sets {
+		for _, tag := range f.omittedTags[set.version] {
+			votersByTag[tag] |= set.voters
+		}
+	}
+	for tag, voters := range votersByTag {
+		if f.votes.IncludesHonestMember(voters) {
+			tags = append(tags, tag)
+		} else {
+			omitting |= voters
+		}
+	}
+	slices.Sort(tags)
+	return tags, omitting
+}
+
+// buildPartial returns the items that a quorum has not replaced, or nil if it is too early for that or no key is decided.
+func (f *setFetcher) buildPartial() *quorum.Listing {
+	if f.client.env.Now() < f.partialAt || f.held.GetControl().Record == nil {
+		return nil
+	}
+	undecided, hasQuorum := f.listUndecided(f.options.MinControl, 0)
+	if !hasQuorum {
+		return nil
+	}
+	partial := f.held.Clone()
+	partial.IsPartial = true
+	for _, key := range undecided {
+		partial.Remove(key)
+	}
+	return partial
 }
 
 // listDoubtful returns the voters whose votes are of no use, and those whose sets are slow and may have no honest voter.
 func (f *setFetcher) listDoubtful() (failed, slow ring.Slots) {
 	failed = f.votes.Filter(func(vote *message.Vote) bool { return vote.Version.Sequence <= f.options.MinControl })
+	_, slow = f.listOverfull()
 	for _, set := range f.sets {
 		switch {
 		case f.covered[set.version]:
@@ -259,12 +304,36 @@ func (f *setFetcher) requestPage(set *votedSet, slot int, items []record.Item) {
 		case len(page.Items) == message.MaxPageItems && len(items) < maxListedItems:
 			f.requestPage(set, slot, items)
 		case record.ComputeListingVersion(items) == set.version:
-			set.missing, set.isListed = items, true
+			f.setItems(set, items)
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+// setItems notes the items of set. It orders them so that a flood delays neither the control record nor other senders.
+func (f *setFetcher) setItems(set *votedSet, items []record.Item) {
+	counts := map[uint32]int{}
+	var omittedTags []uint32
+	for _, item := range items {
+		tag := record.GetItemID(item.Key).GetTicketTag()
+		counts[tag]++
+		if item.IsOverflowMarker() {
+			omittedTags = append(omittedTags, tag)
+		}
+	}
+	getRank := func(item record.Item) int {
+		if record.IsControlKey(item.Key) {
+			return 0
+		}
+		return counts[record.GetItemID(item.Key).GetTicketTag()]
+	}
+	slices.SortStableFunc(items, func(a, b record.Item) int {
+		// In an account, the devices that are left have the higher sequences.
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.Version.Sequence, a.Version.Sequence))
+	})
+	set.missing, set.isListed, f.omittedTags[set.version] = items, true, omittedTags
 }
 
 // requestRecords asks slot for the records of batch.

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -44,7 +45,13 @@ type watchReader struct{ client *Client }
 
 func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(watch.Result, bool)) env.Cancel {
 	if record.IsListingKey(key) {
-		return r.client.List(key, ListOptions{Timeout: watch.ReadTimeout}, func(listing *quorum.Listing, err error) { onDone(watch.Result{Listing: listing, Err: err}, true) })
+		return r.client.List(key, ListOptions{Timeout: watch.ReadTimeout}, func(listing *quorum.Listing, err error) {
+			// A watch delivers an error only once, and the items of a partial listing can change.
+			if errors.Is(err, ErrIncomplete) {
+				err = nil
+			}
+			onDone(watch.Result{Listing: listing, Err: err}, true)
+		})
 	}
 	return r.client.readQuorum(key, GetOptions{Timeout: watch.ReadTimeout, ignored: ignored}, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
 }

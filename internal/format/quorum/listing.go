@@ -12,7 +12,12 @@ import (
 // client returns it once a quorum has voted for sets that it covers, so it has every saved item or a newer version.
 type Listing struct {
 	// Era is that of the range when a quorum voted.
-	Era        uint16
+	Era uint16
+	// IsPartial says that saved items may be missing. OverfullTags then has the ticket tags whose items an honest member has
+	// omitted, and the listing is complete for all others. It is empty after a timeout.
+	IsPartial    bool
+	OverfullTags []uint32
+
 	controlKey keyspace.Key
 	items      map[keyspace.Key]Candidate
 }
@@ -22,8 +27,18 @@ func NewListing(key keyspace.Key) *Listing {
 	return &Listing{controlKey: record.MaskItem(key), items: map[keyspace.Key]Candidate{}}
 }
 
-// Clone returns a copy of l.
-func (l *Listing) Clone() *Listing { return &Listing{l.Era, l.controlKey, maps.Clone(l.items)} }
+// Clone returns a listing with the items of l.
+func (l *Listing) Clone() *Listing {
+	return &Listing{controlKey: l.controlKey, items: maps.Clone(l.items)}
+}
+
+// IsOverfull reports whether key has one of OverfullTags.
+func (l *Listing) IsOverfull(key keyspace.Key) bool {
+	return slices.Contains(l.OverfullTags, record.GetItemID(key).GetTicketTag())
+}
+
+// Remove deletes the item of key.
+func (l *Listing) Remove(key keyspace.Key) { delete(l.items, key) }
 
 // Count returns the number of items, with the control record.
 func (l *Listing) Count() int { return len(l.items) }

@@ -72,7 +72,12 @@ func (a *peerAPI) listRecords(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	results, err := a.client.ListRecords(r.Context(), id)
-	return writeResult(w, map[string]any{"results": results}, err)
+	if err != nil {
+		problem := convertToProblem(err)
+		problem.Results = results
+		return problem
+	}
+	return WriteJSON(w, map[string]any{"results": results})
 }
 
 // parseAccountOptions returns the option for the account in the path, if that has one.

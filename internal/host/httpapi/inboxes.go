@@ -51,7 +51,16 @@ func (a *peerAPI) listEntries(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	entries, err := a.client.ListEntries(r.Context(), address)
-	return writeResult(w, map[string]any{"entries": entries}, err)
+	if err != nil {
+		problem := convertToProblem(err)
+		problem.Entries = entries
+		return problem
+	}
+	return WriteJSON(w, map[string]any{"entries": entries})
+}
+
+func (a *peerAPI) discardOverflow(w http.ResponseWriter, r *http.Request) error {
+	return writeResult(w, struct{}{}, a.client.DiscardOverflow(r.Context(), a.key, r.PathValue("name")))
 }
 
 func (a *peerAPI) acknowledgeEntries(w http.ResponseWriter, r *http.Request) error {

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/pollentest"
 )
 
 func (a *apiTest) testInboxes(t *testing.T) {
@@ -42,9 +44,31 @@ func (a *apiTest) testInboxes(t *testing.T) {
 	ticket := decodeJSON[map[string]string](t, a.expect(t, 200, call{operation: "issueTicket", target: "/v1/inbox-tickets/self/a%2Fb?label=bob"}).body)
 	second := decodeJSON[pollen.Entry](t, appendEntry(200, "?ticket="+ticket["ticket"], strings.Repeat("x", pollen.MaxEntrySize))).ID
 
+	a.expect(t, 200, call{operation: "discardOverflow", target: "/v1/inbox-overflow/self/a%2Fb"})
+	require.Len(t, decodeJSON[pollen.InboxResult](t, a.expect(t, 200, list).body).Entries, 2)
+
 	for _, query := range []string{"", "?entry=12", "?entry=" + pollen.EntryID{}.String()} {
 		a.expect(t, 400, call{operation: "acknowledgeEntries", target: path + query})
 	}
 	a.expect(t, 200, call{operation: "acknowledgeEntries", target: path + "?entry=" + id.String() + "&entry=" + second.String()})
 	require.JSONEq(t, `{"entries": []}`, a.expect(t, 200, list).body)
+}
+
+// The entries exceed the lowered capacity as those of a merged flood would.
+func TestOverfullInboxIsUnavailableWithSomeEntries(t *testing.T) {
+	slowtest.Skip(t)
+	const path, floodSize = "/v1/inboxes/self/flooded", 520
+	a := newAPITest(t, pollentest.Options{PeerCount: 1})
+	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1000, "work_bits": -1}`})
+	for range floodSize {
+		a.expect(t, 200, call{operation: "appendEntry", target: path})
+	}
+	ticket := decodeJSON[map[string]string](t, a.expect(t, 200, call{operation: "issueTicket", target: "/v1/inbox-tickets/self/flooded?label=bob"}).body)
+	id := decodeJSON[pollen.Entry](t, a.expect(t, 200, call{operation: "appendEntry", target: path + "?ticket=" + ticket["ticket"]}).body).ID
+	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1}`})
+
+	list := call{operation: "listEntries", target: path}
+	require.Contains(t, a.expect(t, 503, list).body, id.String())
+	a.expect(t, 200, call{operation: "discardOverflow", target: "/v1/inbox-overflow/self/flooded"})
+	require.Contains(t, a.expect(t, 200, list).body, id.String())
 }

@@ -82,6 +82,7 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 		newTimedRoute(http.MethodDelete, "/v1/inboxes/self/{name}", a.acknowledgeEntries, "entry"),
 		newTimedRoute(http.MethodPost, "/v1/inboxes/{owner}/{name}", a.appendEntry, "ticket"),
 		newTimedRoute(http.MethodGet, "/v1/inboxes/{owner}/{name}", a.listEntries),
+		newTimedRoute(http.MethodDelete, "/v1/inbox-overflow/self/{name}", a.discardOverflow),
 		newTimedRoute(http.MethodGet, "/v1/inbox-tickets/self/{name}", a.issueTicket, "label"),
 		{Method: http.MethodGet, Path: "/v1/inbox-events/{owner}/{name}", Parameters: []string{"partial"}, Handler: a.watchInbox},
 		a.newBatchRoute(),

@@ -19,6 +19,9 @@ type ProblemError struct {
 	Detail string `json:"detail"`
 	// OutcomeUnknown says that the failed write may still take effect.
 	OutcomeUnknown bool `json:"outcome_unknown,omitzero"`
+	// Entries and Results are those of an incomplete listing.
+	Entries []pollen.Entry  `json:"entries,omitzero"`
+	Results []pollen.Result `json:"results,omitzero"`
 }
 
 // NewProblem returns a ProblemError whose detail is formatted like fmt.Sprintf.

@@ -54,7 +54,8 @@ func (v *Replica) computeListingVersion(key keyspace.Key) record.Version {
 	if isRemembered && latest.storeDigest == storeDigest {
 		return latest.version
 	}
-	items := v.listItems(record.MaskItem(key))
+	controlKey := record.MaskItem(key)
+	items := record.TruncateItems(v.listItems(controlKey), func() *record.Record { return v.loadRecord(controlKey) })
 	listing := record.Item{Key: key, Version: record.ComputeListingVersion(items)}
 	c.latest.Add(key, latestListing{storeDigest, listing.Version})
 	c.items.Add(listing, items)

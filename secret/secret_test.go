@@ -1,0 +1,60 @@
+package secret_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen"
+	"pollen.example/pollen/secret"
+)
+
+func TestOnlyTheSameSecretDecryptsAnUnalteredValue(t *testing.T) {
+	key := secret.Generate()
+	ciphertext := key.Encrypt([]byte("hello"))
+	require.Len(t, ciphertext, len("hello")+secret.EncryptOverhead)
+	require.NotEqual(t, ciphertext, key.Encrypt([]byte("hello")))
+	plaintext, err := key.Decrypt(ciphertext)
+	require.NoError(t, err)
+	require.Equal(t, "hello", string(plaintext))
+
+	_, err = key.Derive("other").Decrypt(ciphertext)
+	require.ErrorIs(t, err, pollen.ErrInvalid)
+	for size := range ciphertext {
+		_, err = key.Decrypt(ciphertext[:size])
+		require.ErrorIs(t, err, pollen.ErrInvalid)
+	}
+	require.Equal(t, "secret", fmt.Sprint(key))
+}
+
+func TestJSONValuesRoundTrip(t *testing.T) {
+	key := secret.Generate()
+	ciphertext, err := key.EncryptJSON([]secret.Secret{key})
+	require.NoError(t, err)
+	var decoded []secret.Secret
+	require.NoError(t, key.DecryptJSON(ciphertext, &decoded))
+	require.Equal(t, []secret.Secret{key}, decoded)
+	require.ErrorIs(t, key.DecryptJSON(ciphertext, new(string)), pollen.ErrInvalid)
+}
+
+func TestSealedEntryOpensOnlyForItsRecipientAndSender(t *testing.T) {
+	recipient, sender := secret.Generate(), pollen.GenerateKey().Owner()
+	sealed, err := secret.Seal(recipient.PublicKey(), sender, []byte("hello"))
+	require.NoError(t, err)
+	require.Len(t, sealed, len("hello")+secret.SealOverhead)
+	plaintext, err := recipient.Open(pollen.Entry{Sender: sender, Value: sealed})
+	require.NoError(t, err)
+	require.Equal(t, "hello", string(plaintext))
+
+	_, err = secret.Generate().Open(pollen.Entry{Sender: sender, Value: sealed})
+	require.ErrorIs(t, err, pollen.ErrInvalid)
+	for _, entry := range []pollen.Entry{{Sender: pollen.GenerateKey().Owner(), Value: sealed}, {Sender: sender, Value: sealed[:5]}, {}} {
+		_, err = recipient.Open(entry)
+		require.ErrorIs(t, err, pollen.ErrInvalid)
+	}
+	for _, key := range []secret.PublicKey{nil, make([]byte, 32)} {
+		_, err = secret.Seal(key, sender, nil)
+		require.ErrorIs(t, err, pollen.ErrInvalid)
+	}
+}
