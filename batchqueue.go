@@ -76,13 +76,15 @@ func (q *batchQueue) runRound(ctx context.Context, stallTimeout time.Duration, l
 		}
 		select {
 		case ended := <-endings:
-			if q.adjustCounts(q.keys[ended.index][0], 0, -1); isStalled && errors.Is(ended.err, context.Canceled) {
+			q.adjustCounts(q.keys[ended.index][0], 0, -1)
+			if isStalled && errors.Is(ended.err, context.Canceled) {
 				q.deferred = append(q.deferred, ended.index)
 			} else {
 				resultCount++
 			}
 		case <-time.After(stallTimeout):
-			if isStalled = q.hasWaiting(); isStalled {
+			isStalled = q.hasWaiting()
+			if isStalled {
 				cancel()
 			}
 		}

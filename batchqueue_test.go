@@ -24,7 +24,8 @@ type batchModel struct {
 func (m batchModel) run(t *testing.T) (starvedCount, maxRunningCount int) {
 	keys := make([]keyspace.Key, m.keyCount)
 	for index := range keys {
-		if keys[index] = (Address{Name: fmt.Sprint(index)}).deriveKey(); !m.isUnavailable(keys[index]) {
+		keys[index] = (Address{Name: fmt.Sprint(index)}).deriveKey()
+		if !m.isUnavailable(keys[index]) {
 			starvedCount++
 		}
 	}

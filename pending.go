@@ -31,7 +31,8 @@ func (w *PendingWrite) Stored() (*Record, error) { return w.Saved() }
 
 // Saved waits until every read finds the write or a newer version, and returns its record, or the first one sent.
 func (w *PendingWrite) Saved() (*Record, error) {
-	if <-w.finished; w.err != nil {
+	<-w.finished
+	if w.err != nil {
 		return nil, w.err
 	}
 	return w.getRecord(), nil

@@ -76,7 +76,8 @@ func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string)
 	if err != nil {
 		return err
 	}
-	if file.Supervisor.Address = cmp.Or(supervisorAddress, file.Supervisor.Address); bootstrap != nil {
+	file.Supervisor.Address = cmp.Or(supervisorAddress, file.Supervisor.Address)
+	if bootstrap != nil {
 		file.Bootstrap = bootstrap
 	}
 	return e.save(file)

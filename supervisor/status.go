@@ -122,7 +122,8 @@ func (s *Supervisor) Status() (status Status, err error) {
 		}
 	})
 	status.NetworkID = s.network.ID()
-	if addSummary(&status); isGenesisBlocked {
+	addSummary(&status)
+	if isGenesisBlocked {
 		status.Summary = daemon.BlockedGenesisAdvice
 	}
 	status.Warnings = append(status.Warnings, s.listNetworkFileWarnings(status.NetworkRevision)...)

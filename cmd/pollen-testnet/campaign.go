@@ -26,7 +26,8 @@ type campaignCommand struct {
 func (c *campaignCommand) Run(ctx context.Context) error {
 	if c.Seed != nil {
 		result := faultinjection.RunSeed(*c.Seed, os.Stdout)
-		if fmt.Print(result.Describe()); result.IsFailure() {
+		fmt.Print(result.Describe())
+		if result.IsFailure() {
 			return errors.New("the seed failed")
 		}
 		return nil
@@ -38,7 +39,8 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 		FirstSeed: c.FirstSeed, SeedCount: c.Seeds, WorkerCount: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
 		OnResult: func(result faultinjection.Result) {
 			if result.IsFailure() {
-				if fmt.Print(result.Describe()); c.FailFast {
+				fmt.Print(result.Describe())
+				if c.FailFast {
 					stop()
 				}
 			}

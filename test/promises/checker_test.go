@@ -279,9 +279,10 @@ func checkCondition(o operation, sameKey []operation, report reportFunc) {
 		return
 	}
 	written := sameKey[index].Version
-	if index = slices.IndexFunc(sameKey, func(other operation) bool {
+	index = slices.IndexFunc(sameKey, func(other operation) bool {
 		return other.isSaved() && o.Base.compare(other.Version) < 0 && other.Version.compare(written) < 0
-	}); index >= 0 {
+	})
+	if index >= 0 {
 		report("condition", "skipped the saved write %+v", sameKey[index])
 	}
 }

@@ -186,7 +186,8 @@ type jsonResult struct {
 func (r jsonResult) copyRecord(o *operation) {
 	o.Outcome, o.Version = outcomeOK, version{r.Record.Sequence, r.Hash}
 	o.Value, o.IsTombstone, o.IsRevocation = string(r.Record.Value), r.Outcome == "deleted", r.Outcome == "revoked"
-	if o.ExpiresAt, o.IsExpired = r.Record.ExpiresAt, r.Outcome == "expired"; o.IsExpired {
+	o.ExpiresAt, o.IsExpired = r.Record.ExpiresAt, r.Outcome == "expired"
+	if o.IsExpired {
 		o.Value = o.Name // A pruned record has no value.
 	}
 }

@@ -25,7 +25,8 @@ func (w *workload) chooseUpdate(random *rand.Rand) func() {
 	reader, call := w.peers[random.IntN(len(w.peers))], w.chooseWriter(random)
 	return func() {
 		get := w.recordOperation(operation{Name: write.Name}, func(o *operation) { w.callAPI(reader, o, getTimeout) })
-		if write.Base = get.Version; get.isAnswer() {
+		write.Base = get.Version
+		if get.isAnswer() {
 			w.recordOperation(write, call)
 		}
 	}

@@ -225,7 +225,8 @@ func (n *network) waitUntilHealed() (groups map[string][]*process) {
 			}
 			for _, s := range slots {
 				members[s] = append(members[s], p)
-				if memberCounts[s]++; s.State == "active" && memberCounts[s] >= n.groupSize-n.maxVacancyCount {
+				memberCounts[s]++
+				if s.State == "active" && memberCounts[s] >= n.groupSize-n.maxVacancyCount {
 					groups[s.Prefix] = members[s]
 				}
 			}

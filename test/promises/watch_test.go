@@ -87,7 +87,8 @@ func (r jsonResult) buildEvent() operation {
 
 // appendEvent records an event of a stream that was requested at start. Only a recent outage excuses "unavailable".
 func (w *workload) appendEvent(event operation, stream string, start time.Duration) {
-	if event.Client, event.Start = stream, start; !event.isAnswer() {
+	event.Client, event.Start = stream, start
+	if !event.isAnswer() {
 		event.Start = max(start, w.getTime()-getTimeout)
 	}
 	w.appendOperation(event)

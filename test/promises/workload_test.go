@@ -88,7 +88,8 @@ func (w *workload) chooseOperation(random *rand.Rand) (operation, time.Duration)
 	case percentile < 75:
 		o.Name = fmt.Sprintf("cold-%d", w.coldKeyCount.Add(1))
 	}
-	if o.IsWrite = true; !o.IsTombstone {
+	o.IsWrite = true
+	if !o.IsTombstone {
 		o.Value = fmt.Sprintf("%0*x", 16+random.IntN(2000), random.Uint64())
 	}
 	return o, w.chooseWriteTimeout(random)
@@ -168,7 +169,8 @@ func (w *workload) chooseExpiringBlobRequest(random *rand.Rand) func() {
 	if !o.IsWrite {
 		expiresAt -= random.Int64N(int64(3 * recordLifetime / time.Second))
 	}
-	if o.Name = fmt.Sprintf("%s@%d", blobPrefix, expiresAt); o.IsWrite {
+	o.Name = fmt.Sprintf("%s@%d", blobPrefix, expiresAt)
+	if o.IsWrite {
 		o.Value, o.ExpiresAt, timeout = o.Name, expiresAt, w.chooseWriteTimeout(random)
 	}
 	peer := w.peers[random.IntN(len(w.peers))]

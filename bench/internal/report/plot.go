@@ -84,7 +84,8 @@ func (r *Report) buildPanel(conditionIndex int) (*plot.Plot, error) {
 			return nil, err
 		}
 		curve.Color, curve.Dashes, curve.Width = curveColors[index%len(curveColors)], plotutil.Dashes(index), 1.5
-		if panel.Add(curve); conditionIndex == 0 {
+		panel.Add(curve)
+		if conditionIndex == 0 {
 			panel.Legend.Add(system.Name, curve)
 		}
 	}
@@ -100,7 +101,8 @@ func buildCurve(latencies []time.Duration, timeout time.Duration) plotter.XYs {
 		if latency >= timeout {
 			break
 		}
-		if percent = 100 * float64(index+1) / float64(len(latencies)); index%stride == 0 || index == len(latencies)-1 {
+		percent = 100 * float64(index+1) / float64(len(latencies))
+		if index%stride == 0 || index == len(latencies)-1 {
 			points = append(points, plotter.XY{X: max(latency.Seconds()*1000, minPlottedMilliseconds), Y: percent})
 		}
 	}

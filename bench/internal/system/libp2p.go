@@ -56,7 +56,8 @@ func (t libp2pTuning) start(ctx context.Context, cluster workload.Cluster) (node
 		if err != nil {
 			return nodes, errors.Join(fmt.Errorf("DHT %d: %w", index, err), n.host.Close())
 		}
-		if nodes = append(nodes, n); index < bootstrapCount {
+		nodes = append(nodes, n)
+		if index < bootstrapCount {
 			bootstrap = append(bootstrap, *host.InfoFromHost(n.host))
 		}
 	}

@@ -55,7 +55,8 @@ func (w *writeTimes) isValid(now time.Duration) bool {
 
 // addSample lets the estimate rise faster than it falls.
 func (w *writeTimes) addSample(now, sample time.Duration) {
-	if sample = min(max(sample, 0), maxProgressTime); w.isValid(now) {
+	sample = min(max(sample, 0), maxProgressTime)
+	if w.isValid(now) {
 		sample = w.progress + max((sample-w.progress)/2, (sample-w.progress)/8)
 	}
 	w.progress, w.measuredAt = sample, now

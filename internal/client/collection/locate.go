@@ -121,7 +121,8 @@ func (c *Call) fetchConfiguration() {
 	source.isAsked, l.fetch, l.fetchCount, l.targetFetchCount = true, fetch, l.fetchCount+1, l.targetFetchCount+1
 	c.Trace.Emit(tracing.Route, voter.ID, "request the configuration in which it votes")
 	c.collector.router.Fetch(voter, c.Key, exact, func(_ *routing.Route, err error) {
-		if fetch.End(); c.IsDone() {
+		fetch.End()
+		if c.IsDone() {
 			return
 		}
 		if err != nil {

@@ -60,13 +60,15 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	deadline := c.computeDeadline(options.Timeout)
 	readControl := func() {
 		cancelControl = c.getUnchecked(record.MaskItem(key), GetOptions{Timeout: c.getRemainingTime(deadline)}, func(result GetResult) {
-			if control = &result; found != nil {
+			control = &result
+			if found != nil {
 				onDone(checkSigner(*found, *control))
 			}
 		})
 	}
 	cancelName := c.getUnchecked(key, options, func(result GetResult) {
-		switch found = &result; {
+		found = &result
+		switch {
 		case control != nil:
 			onDone(checkSigner(*found, *control))
 		case cancelControl != nil:

@@ -40,7 +40,8 @@ func (j *writeJob) startBatch(records []*record.Record, isPrepared bool) {
 	_, size := countFitting(records, prefix)
 	b.cancelRound = c.env.After(j.deadline-c.env.Now(), func() { j.replaceBatch(b, newQueueTimeoutError(key)) })
 	b.releaseWindow = c.writes.Enqueue(records[0], key, size, j.deadline, func(err error) {
-		if b.cancelRound(); err != nil {
+		b.cancelRound()
+		if err != nil {
 			j.replaceBatch(b, err)
 		} else {
 			b.awaitRoute()

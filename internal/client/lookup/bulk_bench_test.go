@@ -43,7 +43,8 @@ func BenchmarkWriteGoodput(b *testing.B) {
 					c.RunFor(time.Second / time.Duration(rate))
 				}
 				b.ReportMetric(float64(len(latencies))/duration.Seconds(), "puts/s")
-				if slices.Sort(latencies); len(latencies) > 0 {
+				slices.Sort(latencies)
+				if len(latencies) > 0 {
 					b.ReportMetric(float64(latencies[len(latencies)/2].Milliseconds()), "p50-ms")
 				}
 			})
@@ -74,7 +75,8 @@ func BenchmarkUpload(b *testing.B) {
 		startedAt, startedCount, savedCount := m.Now(), 0, 0
 		var putNext func()
 		putNext = func() {
-			if startedCount++; startedCount > blobCount {
+			startedCount++
+			if startedCount > blobCount {
 				return
 			}
 			blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%4096d", startedCount)}

@@ -70,7 +70,8 @@ func (r *read) addWaiter(timeout time.Duration, onDone func(observation)) env.Ca
 // removeWaiter withdraws w, and stops r if no other waiter is left.
 func (r *read) removeWaiter(w *waiter) {
 	w.cancelTimeout.Stop()
-	if r.waiters = slices.DeleteFunc(r.waiters, func(other *waiter) bool { return other == w }); len(r.waiters) == 0 {
+	r.waiters = slices.DeleteFunc(r.waiters, func(other *waiter) bool { return other == w })
+	if len(r.waiters) == 0 {
 		r.call.Stop()
 	}
 }

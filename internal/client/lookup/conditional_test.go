@@ -69,7 +69,8 @@ func TestConditionalPutsLoseNoUpdateUnderFaults(t *testing.T) {
 			for _, p := range members {
 				p.Intercept = func(request *rpc.Request) bool {
 					_, isWrite := request.Message.(*message.Write)
-					if isWrite = isWrite && c.Random().IntN(3) == 0; isWrite {
+					isWrite = isWrite && c.Random().IntN(3) == 0
+					if isWrite {
 						p.After(time.Duration(c.Random().Int64N(int64(3*time.Second))), func() { p.Mux.Dispatch(request) })
 					}
 					return isWrite
@@ -201,7 +202,8 @@ func TestConditionalPutReplacesNoSavedOrdinaryPut(t *testing.T) {
 			first.After(time.Second, func() { conditional = startPut(c, first, c.Owner, draft, requireVersion(nil)) })
 			second.After(time.Second+startDelay, func() { ordinary = startPut(c, second, c.Owner, draft, lookup.WriteOptions{}) })
 			c.RunFor(15 * time.Second)
-			if savedCounts[ordinary.err == nil]++; ordinary.err != nil {
+			savedCounts[ordinary.err == nil]++
+			if ordinary.err != nil {
 				require.ErrorIs(t, ordinary.err, lookup.ErrOutcomeUnknown)
 			} else if len(conditional.attempts) > 0 {
 				require.Negative(t, compareVersions(conditional.attempts[0], ordinary.attempts[0]), draft.Name)

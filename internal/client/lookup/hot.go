@@ -14,7 +14,8 @@ func (r *read) GetHeldRecord() *record.Record { return r.held.Complete.Record }
 // AddAttestation implements aggregation.Reader. If verified is below the client's minimum version,
 // the members decide the read.
 func (r *read) AddAttestation(verified *record.Record, votes *quorum.Tally) {
-	if r.held.Add(verified); !r.finishIfBlob() {
+	r.held.Add(verified)
+	if !r.finishIfBlob() {
 		r.decide(votes, r.call.Stop)
 	}
 }

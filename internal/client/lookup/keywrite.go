@@ -64,7 +64,8 @@ func (w *keyWrite) start() {
 	// A blob has no prepare that could tell the time. With a lifetime, its range is not known yet either.
 	w.describeStep("while asking for the network time")
 	w.cancelStep = w.client.timeQueries.awaitSampleOfAnyGroup(w.queue.key, w.deadline, func(sample timeSample, err error) {
-		if w.time = sample; err != nil {
+		w.time = sample
+		if err != nil {
 			w.queue.finishWrite(err)
 			return
 		}

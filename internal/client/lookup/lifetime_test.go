@@ -69,7 +69,8 @@ func TestInterruptedPutStoresNoExpiredValueAndReplacesNoLaterWrite(t *testing.T)
 					c.RunFor(delay)
 					wasSent := len(outcome.attempts) > 0
 					interrupt(writer)
-					if c.RunFor(2 * valueLifetime); isOverwritten {
+					c.RunFor(2 * valueLifetime)
+					if isOverwritten {
 						live = c.Put(c.AddReader(proof), draft)
 					}
 					writer.Resume()

@@ -118,7 +118,8 @@ func (c *Client) buildTimeSample(median quorum.MedianTime, startedAt clockReadin
 	sample := timeSample{median: median, startedAt: startedAt, endedAt: c.readClocks()}
 	// The votes are rounded down. A local clock that fits them is more exact.
 	width := time.Second + min(sample.getDuration(), maxTimeVoteAge)
-	if sample.time = sample.endedAt.wall; sample.time.Before(median.Time) || sample.time.After(median.Add(width)) {
+	sample.time = sample.endedAt.wall
+	if sample.time.Before(median.Time) || sample.time.After(median.Add(width)) {
 		sample.time = median.Add(width / 2)
 	}
 	if median.IsUsable() && sample.getDuration() <= maxTimeVoteAge {

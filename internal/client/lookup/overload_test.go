@@ -33,14 +33,16 @@ func limitProcessor(c *static.Cluster, p *static.Peer, cost time.Duration) {
 		p.Endpoint.Receive(next.from, next.datagram)
 		p.Endpoint.Flush()
 		p.After(cost*time.Duration(1+p.Endpoint.Stats().TotalSent().Datagrams-sentCount), func() {
-			if buffered = buffered[1:]; len(buffered) > 0 {
+			buffered = buffered[1:]
+			if len(buffered) > 0 {
 				processNext()
 			}
 		})
 	}
 	p.SetReceiver(func(from netip.AddrPort, datagram []byte) {
 		if len(buffered) < 256 {
-			if buffered = append(buffered, arrival{from, slices.Clone(datagram), c.Now()}); len(buffered) == 1 {
+			buffered = append(buffered, arrival{from, slices.Clone(datagram), c.Now()})
+			if len(buffered) == 1 {
 				processNext()
 			}
 		}

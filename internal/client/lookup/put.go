@@ -130,10 +130,12 @@ func (q *putQueue) withdraw(p *put) {
 	}
 	p.end()
 	w, isWithdrawn := q.running, func(other *put) bool { return other == p }
-	if q.waiting = slices.DeleteFunc(q.waiting, isWithdrawn); w == nil || !slices.Contains(w.puts, p) {
+	q.waiting = slices.DeleteFunc(q.waiting, isWithdrawn)
+	if w == nil || !slices.Contains(w.puts, p) {
 		return
 	}
-	if w.puts = slices.DeleteFunc(w.puts, isWithdrawn); len(w.puts) == 0 || p == w.last && !w.isSent {
+	w.puts = slices.DeleteFunc(w.puts, isWithdrawn)
+	if len(w.puts) == 0 || p == w.last && !w.isSent {
 		q.waiting = append(w.puts, q.waiting...)
 		q.endWrite(false)
 	}
@@ -165,7 +167,8 @@ func (q *putQueue) finishWrite(err error) {
 		if p.hasEnded {
 			continue
 		}
-		switch p.end(); {
+		p.end()
+		switch {
 		case err != nil:
 			p.onDone(nil, addOutcome(err, w.isSent && p == w.last))
 		case p == w.last:

@@ -104,7 +104,8 @@ func TestEarlierPutsGoOnIfTheLastIsWithdrawnAtAnyTime(t *testing.T) {
 			}
 			q.startPuts(lookup.WriteOptions{}, lookup.WriteOptions{}, lookup.WriteOptions{}, last)
 			withdrawn := q.outcomes[3]
-			if q.RunFor(delay); !isTimeout {
+			q.RunFor(delay)
+			if !isTimeout {
 				withdrawn.cancel()
 			}
 			q.RunFor(time.Minute)

@@ -174,7 +174,8 @@ func (r *read) AddRecord(from identity.ID, attachment *record.Record) {
 		return
 	}
 	r.call.Trace.Emit(tracing.Record, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
-	if r.premature = attachment; r.call.GetTarget() != nil {
+	r.premature = attachment
+	if r.call.GetTarget() != nil {
 		r.AcceptRoute(r.call.GetTarget().Route)
 	}
 }

@@ -92,7 +92,8 @@ func (r *modelRing) addRoute(routers map[keyspace.Prefix][]*static.Peer, digit k
 	previous := slices.Clone(members)
 	for _, slot := range r.Random().Perm(len(members))[:staleMemberCount] {
 		previous[slot] = r.AddReader(proof)
-		if r.connect(previous[slot], false); r.Random().IntN(2) == 0 {
+		r.connect(previous[slot], false)
+		if r.Random().IntN(2) == 0 {
 			previous[slot].Kill()
 		}
 	}

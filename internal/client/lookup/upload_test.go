@@ -18,7 +18,8 @@ import (
 func startUpload(c *static.Cluster, writer *static.Peer, label, blobCount int, results *[]error) {
 	var putNext func()
 	putNext = func() {
-		if blobCount--; blobCount < 0 {
+		blobCount--
+		if blobCount < 0 {
 			return
 		}
 		blob := record.Record{Kind: record.KindBlob, Value: fmt.Appendf(nil, "%2048d%2048d", label, blobCount)}

@@ -44,7 +44,8 @@ func (q *workQueue) add(r *round) {
 
 func (q *workQueue) runSlice() {
 	q.waiting = slices.DeleteFunc(q.waiting, func(r *round) bool { return r.call.IsDone() })
-	if q.isRunning = len(q.waiting) > 0; !q.isRunning {
+	q.isRunning = len(q.waiting) > 0
+	if !q.isRunning {
 		return
 	}
 	r := q.waiting[0]
@@ -59,19 +60,22 @@ func (q *workQueue) runSlice() {
 func (r *round) reviewWork() {
 	s := &r.solver
 	if s.bits == 0 {
-		if s.bits = r.findDemandedBits(); s.bits == 0 {
+		s.bits = r.findDemandedBits()
+		if s.bits == 0 {
 			return
 		}
 		s.challenge = message.DeriveWorkChallenge(r.call.GetTarget().Config().Ref, r.call.GetDigest())
 	}
 	for index := 0; s.mayRun && index < workSliceSize; index++ {
-		if s.candidate++; message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
+		s.candidate++
+		if message.CountWorkBits(s.challenge, s.candidate) >= s.bits {
 			r.write.Work, s.bits, s.mayRun = s.candidate, 0, false
 			r.call.StartRound(r.call.GetTarget().Config().Size())
 			return
 		}
 	}
-	if s.mayRun = false; !s.isQueued {
+	s.mayRun = false
+	if !s.isQueued {
 		r.client.work.add(r)
 	}
 }

@@ -116,7 +116,8 @@ func (j *writeJob) start(records []*record.Record) {
 		for _, r := range records {
 			err = cmp.Or(err, j.checkExpiry(r, sample))
 		}
-		if j.time = sample; err != nil {
+		j.time = sample
+		if err != nil {
 			j.onDone(err)
 		} else {
 			j.startBatch(records, false)

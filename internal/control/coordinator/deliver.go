@@ -63,7 +63,8 @@ func (s *Supervisor) filterMembers(config *ring.Config, request message.Message,
 			if err == nil && condition(reply) {
 				matching = matching.With(slot)
 			}
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				onDone(matching)
 			}
 		})

@@ -82,7 +82,8 @@ func (s *Supervisor) checkEntry(g *group) {
 	state.isChecking = true
 	s.pingMonitors(state, config, []int{first}, func() {
 		s.pingMonitors(state, config, monitors, func() {
-			if state.isChecking = false; wasServing && g.health.diagnosis.isServing() {
+			state.isChecking = false
+			if wasServing && g.health.diagnosis.isServing() {
 				state.failureCount++
 			}
 		})
@@ -97,7 +98,10 @@ func (s *Supervisor) pingMonitors(state *entryState, config *ring.Config, slots 
 		s.entryChecker.endpoint.Call(config.Contact(slot), &message.Ping{}, options, func(_ message.Message, err error) {
 			if err == nil {
 				*state = entryState{answeredID: member.ID}
-			} else if failureCount++; failureCount == len(slots) {
+				return
+			}
+			failureCount++
+			if failureCount == len(slots) {
 				onFailure()
 			}
 		})

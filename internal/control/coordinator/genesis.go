@@ -62,7 +62,8 @@ func (s *Supervisor) reviewGenesis() {
 	for index := range samples {
 		s.drawSample(s.network.GroupSize, message.SampleForGenesis, func(drawn sample) {
 			samples[index] = drawn.contacts
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				s.genesis.isDrawing, s.genesis.dueAt = false, 0
 				s.createRing(samples)
 			}

@@ -114,7 +114,8 @@ func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
 // recordHealth ends the probe p of g.
 func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis) {
 	h, now := &g.health, s.env.Now()
-	if h.isProbing = false; p.config != g.config() && diagnosis.Health != HealthOK {
+	h.isProbing = false
+	if p.config != g.config() && diagnosis.Health != HealthOK {
 		// Members that have just been replaced no longer vote.
 		h.nextProbeAt = now
 		return

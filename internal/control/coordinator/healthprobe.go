@@ -101,14 +101,16 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 	slots := p.slots[p.askedCount:min(sampleSize, len(p.slots))]
 	pendingCount := len(slots)
 	s.prober.callCount += pendingCount
-	if p.askedCount += pendingCount; p.isFull() {
+	p.askedCount += pendingCount
+	if p.isFull() {
 		s.prober.fullProbeCount++
 	}
 	request, options := &message.VoteProbe{Ref: p.config.Ref}, rpc.CallOptions{Timeout: probeTimeout}
 	for _, slot := range slots {
 		contact := s.findContact(p.config, slot)
 		rpc.Call(s.Transport, contact, request, options, func(reply *message.VoteProbeReply, err error) {
-			if s.prober.callCount--; err == nil {
+			s.prober.callCount--
+			if err == nil {
 				p.addReply(reply)
 				s.contactedAt = s.env.Now()
 				if bytes.HasPrefix(g.proof.Signature[:], reply.SignaturePrefix[:]) {
@@ -117,7 +119,8 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 				s.refill.noteResponse(p.config.Members[slot].ID, reply, s.env.Now())
 				s.peerClocks.addSample(reply.UnixMilliseconds, s.env.Now())
 			}
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				s.advanceProbe(g, p)
 			}
 		})

@@ -64,7 +64,8 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 		g.firstRequestAt = now
 	}
 	isProbing := g.pendingRequest != nil
-	if g.pendingRequest, g.lastRequestAt = request, now; isProbing {
+	g.pendingRequest, g.lastRequestAt = request, now
+	if isProbing {
 		return
 	}
 	members, slots := s.probeMembers(stalled), s.probeRing()
@@ -75,7 +76,8 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 // The probes are those of g and of the whole ring.
 func (s *Supervisor) reviewRequest(g *group, members, slots *probe) {
 	request := g.pendingRequest
-	if g.pendingRequest = nil; env.IsRecent(g.recoveryOrderedAt, s.env.Now(), probeTimeout) {
+	g.pendingRequest = nil
+	if env.IsRecent(g.recoveryOrderedAt, s.env.Now(), probeTimeout) {
 		// The operator has begun an order during the probes.
 		return
 	}

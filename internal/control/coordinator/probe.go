@@ -36,7 +36,8 @@ func (s *Supervisor) probeMembers(configs ...*ring.Config) *probe {
 				if err != nil {
 					return
 				}
-				if p.answerCount++; !reply.CannotPromise {
+				p.answerCount++
+				if !reply.CannotPromise {
 					p.promiserCount++
 				}
 			})

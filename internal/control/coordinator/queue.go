@@ -60,7 +60,8 @@ func (q *taskQueue) add(task func(finish func())) {
 
 func (q *taskQueue) startTasks() {
 	for q.runningCount < maxPendingTasks && len(q.waiting) > 0 && !q.isTimerSet {
-		if q.isTimerSet = !q.bucket.Take(q.env.Now(), q.rate); q.isTimerSet {
+		q.isTimerSet = !q.bucket.Take(q.env.Now(), q.rate)
+		if q.isTimerSet {
 			q.env.After(pacingInterval, func() {
 				q.isTimerSet = false
 				q.startTasks()

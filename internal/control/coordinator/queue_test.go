@@ -17,7 +17,8 @@ func measureTaskRate(neededRate float64, loadDelay time.Duration) float64 {
 	queue.rate = computeTaskRate(neededRate, loadDelay)
 	for index := range 120_000 {
 		queue.add(func(finish func()) {
-			if startedCount++; index%5 == 0 {
+			startedCount++
+			if index%5 == 0 {
 				network.After(challengeTimeout, finish)
 			} else {
 				network.After(time.Duration(70+network.Random().IntN(430))*time.Millisecond, finish)

@@ -98,7 +98,8 @@ func (s *Supervisor) listSealed(prefix keyspace.Prefix) *message.ResetReply {
 		if !anchor.Prefix.Overlaps(prefix) || !s.network.Resets.IsReplaced(anchor.Ref) {
 			continue
 		}
-		if reply.HasMore = len(reply.Proofs) == message.MaxResetProofs; reply.HasMore {
+		reply.HasMore = len(reply.Proofs) == message.MaxResetProofs
+		if reply.HasMore {
 			break
 		}
 		reply.Proofs = append(reply.Proofs, ring.Countersign(s.key, anchor))
@@ -176,7 +177,8 @@ func (s *Supervisor) draftFirstConfig(prefix keyspace.Prefix, drawn sample) (*ri
 			config.SplitEpochs = known.SplitEpochs[:max(0, len(known.SplitEpochs)-extraCount)]
 		}
 	}
-	if minSize = min(minSize, s.network.GroupSize); prefix.Length == 0 {
+	minSize = min(minSize, s.network.GroupSize)
+	if prefix.Length == 0 {
 		minSize = minSuccessorSize
 	}
 	if config.Size() < minSize {

@@ -55,7 +55,8 @@ func (s *Supervisor) reviewResizes() {
 		hasPreparedMerge = hasPreparedMerge || g.config().MergePrepared
 	}
 	for _, g := range s.groups {
-		if s.updateOrder(g, hasPreparedMerge && s.isSigner(g) && s.isCommittedToMerge(g)); s.isOrderInProgress(g) {
+		s.updateOrder(g, hasPreparedMerge && s.isSigner(g) && s.isCommittedToMerge(g))
+		if s.isOrderInProgress(g) {
 			openCount++
 		}
 	}

@@ -77,7 +77,8 @@ func (s *sampler) drawLocally(count int, purpose message.SamplePurpose, onDone f
 func (s *sampler) challengeAll(entries []*admission.Entry, purpose message.SamplePurpose, onDone func(answered []*admission.Entry)) {
 	hasAnswered, pendingCount := make([]bool, len(entries)), 1
 	finishOne := func() {
-		if pendingCount--; pendingCount > 0 {
+		pendingCount--
+		if pendingCount > 0 {
 			return
 		}
 		var answered []*admission.Entry
@@ -102,7 +103,8 @@ func (s *sampler) challengeAll(entries []*admission.Entry, purpose message.Sampl
 }
 
 func (s *sampler) challenge(entry *admission.Entry, onDone func(isAnswered bool)) {
-	if s.waiters[entry] = append(s.waiters[entry], onDone); len(s.waiters[entry]) > 1 {
+	s.waiters[entry] = append(s.waiters[entry], onDone)
+	if len(s.waiters[entry]) > 1 {
 		return
 	}
 	s.queue.add(func(finish func()) {
@@ -118,7 +120,8 @@ func (s *sampler) completeChallenge(entry *admission.Entry, err error) {
 	if !errors.Is(err, rpc.ErrOverloaded) {
 		s.registry.RecordChallenge(entry, err == nil, s.env.Now())
 	}
-	if s.challengeCount++; err != nil {
+	s.challengeCount++
+	if err != nil {
 		s.failureCount++
 	}
 	waiters := s.waiters[entry]

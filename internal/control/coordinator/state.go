@@ -41,7 +41,8 @@ func (s *Supervisor) syncGroup(g *group, onDurable func()) {
 	g.pendingSyncCount++
 	s.store.Sync(func() {
 		g.pendingSyncCount--
-		if onDurable(); g.pendingSyncCount == 0 {
+		onDurable()
+		if g.pendingSyncCount == 0 {
 			for _, reply := range g.waitingReplies {
 				reply()
 			}
@@ -99,7 +100,8 @@ func (s *Supervisor) restore() error {
 	}
 	s.store.DeleteStates(obsoleteStatePrefixes...)
 	names := s.store.StateNames(groupStatePrefix)
-	if s.genesis.isAllowed = s.store.State(genesisStateName) != nil; s.genesis.isAllowed {
+	s.genesis.isAllowed = s.store.State(genesisStateName) != nil
+	if s.genesis.isAllowed {
 		// Configurations beside the mark come from an interrupted genesis and were never sent.
 		for _, name := range names {
 			s.store.SetState(name, nil)

@@ -106,7 +106,8 @@ func (t table) countPeerSlots() map[identity.ID]int {
 // and the groups with other prefixes that it displaces.
 func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 	config := proof.Base
-	if g = s.groups.find(config.Prefix); g != nil {
+	g = s.groups.find(config.Prefix)
+	if g != nil {
 		g.forgetReplacedMembers(config)
 		s.followRemoteList(g, config)
 	} else {

@@ -45,10 +45,12 @@ func (s *Supervisor) confirmByMembers(sender identity.ID, config, certified *rin
 	isConfirmed, pendingCount := true, 1+len(known)
 	finish := func(hasPassed bool) {
 		isConfirmed = isConfirmed && hasPassed
-		if pendingCount--; pendingCount > 0 {
+		pendingCount--
+		if pendingCount > 0 {
 			return
 		}
-		if delete(s.confirming, sender); isConfirmed && s.groups.isNew(config.Ref) {
+		delete(s.confirming, sender)
+		if isConfirmed && s.groups.isNew(config.Ref) {
 			s.env.Logger().Info("members confirmed a configuration whose proof has a revoked signature", "config", config.Ref, "witnesses", witnesses.Ref)
 			s.learnConfig(config)
 		}

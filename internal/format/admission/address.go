@@ -110,7 +110,8 @@ func (r *Registry) releaseAddress(a *address) {
 		return
 	}
 	for _, u := range [...]*usage{a.subnet, a.block} {
-		if u.addressCount--; u.addressCount == 0 {
+		u.addressCount--
+		if u.addressCount == 0 {
 			delete(r.usages, u.prefix)
 		}
 	}

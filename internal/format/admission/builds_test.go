@@ -18,7 +18,8 @@ func TestInventedVersionsShareOneRow(t *testing.T) {
 	for index := range 200 {
 		entry, err := registry.Register(ring.Contact{ID: identity.ID{byte(index)}}, netip.MustParseAddrPort("127.0.0.1:1"), 1)
 		require.NoError(t, err)
-		if entry.SetBuild(common); index >= 100 {
+		entry.SetBuild(common)
+		if index >= 100 {
 			entry.SetBuild(capabilities.Build{Version: fmt.Sprint(index)})
 		}
 	}

@@ -142,7 +142,8 @@ func (r *Registry) Abandon(id identity.ID) {
 
 // RecordChallenge notes whether entry answered a challenge. A failure restarts its probation.
 func (r *Registry) RecordChallenge(entry *Entry, isAnswered bool, now time.Duration) {
-	if entry.isSilent = !isAnswered; entry.isSilent {
+	entry.isSilent = !isAnswered
+	if entry.isSilent {
 		entry.eligibleAt = now + r.timing.Probation
 	} else {
 		entry.answeredAt = now

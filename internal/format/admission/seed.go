@@ -26,7 +26,8 @@ type seedSample struct {
 // caller must not modify them. A large registry returns each sample a few times, because drawing one
 // costs more than the rest of a renewal.
 func (r *Registry) SampleSeedPeers(count int, random *rand.Rand, now time.Duration) []ring.Contact {
-	if r.seeds.remainingUses--; r.seeds.remainingUses < 0 || len(r.seeds.contacts) != count {
+	r.seeds.remainingUses--
+	if r.seeds.remainingUses < 0 || len(r.seeds.contacts) != count {
 		r.seeds = seedSample{r.drawSeedPeers(count, random, now), len(r.entries) / entriesPerSeedReuse}
 	}
 	return r.seeds.contacts

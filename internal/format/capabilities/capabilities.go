@@ -52,7 +52,8 @@ type Build struct {
 // Code implements wire.Value. A decoded version is safe to print.
 func (b *Build) Code(c *wire.Codec) {
 	wire.Uint(c, &b.Capabilities)
-	if c.String(&b.Version, maxVersionLength); c.IsDecoding() {
+	c.String(&b.Version, maxVersionLength)
+	if c.IsDecoding() {
 		b.Version = sanitizeVersion(b.Version)
 	}
 }

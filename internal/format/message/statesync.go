@@ -122,7 +122,8 @@ type Symbol struct {
 func (s *Symbol) Code(c *wire.Codec) {
 	var data [12]byte
 	binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data[:0], s.Items), s.Checksums)
-	if c.Fixed(data[:]); c.IsDecoding() {
+	c.Fixed(data[:])
+	if c.IsDecoding() {
 		*s = Symbol{binary.BigEndian.Uint64(data[:]), binary.BigEndian.Uint32(data[8:])}
 	}
 }

@@ -113,7 +113,8 @@ func (v *Vote) codeStatus(c *wire.Codec) {
 	if v.IsPartial {
 		coded |= partialFlag
 	}
-	if wire.Uint(c, &coded); c.IsDecoding() {
+	wire.Uint(c, &coded)
+	if c.IsDecoding() {
 		v.Status, v.IsPartial = coded&^partialFlag, coded&partialFlag != 0
 	}
 }

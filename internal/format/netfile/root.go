@@ -74,7 +74,8 @@ func (f *File) convertRoot(v *validator, network *ring.Network) {
 		return
 	}
 	update := f.buildUpdate(v, network)
-	if network.RootKey, network.Revision = update.RootKey, update.Revision; update.Verify(network) == nil {
+	network.RootKey, network.Revision = update.RootKey, update.Revision
+	if update.Verify(network) == nil {
 		network.Update = update
 	}
 }

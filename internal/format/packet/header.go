@@ -129,7 +129,8 @@ func ParseHeader(datagram []byte) (h Header, isValid bool) {
 	h.Form = Form(datagram[0])
 	isBare := h.Form == FormReset || h.Form == FormDiscover || h.Form.IsIdentity()
 	plaintextSize := len(datagram) - h.Form.GetOverhead()
-	if isValid = h.Form.IsSealed() && plaintextSize > 0 || isBare && plaintextSize == 0; !isValid {
+	isValid = h.Form.IsSealed() && plaintextSize > 0 || isBare && plaintextSize == 0
+	if !isValid {
 		return Header{}, false
 	}
 	sizes, rest := layouts[h.Form&layoutMask], datagram[1:]

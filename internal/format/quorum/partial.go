@@ -7,7 +7,8 @@ import "pollen.example/pollen/internal/format/ring"
 func LimitPartial(config *ring.Config, voters, partial ring.Slots) ring.Slots {
 	remainingCount := config.Quorum() - (config.FaultLimit() + 1)
 	for slot := range (voters & partial).All() {
-		if remainingCount--; remainingCount < 0 {
+		remainingCount--
+		if remainingCount < 0 {
 			voters = voters.Without(slot)
 		}
 	}

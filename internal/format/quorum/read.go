@@ -135,7 +135,8 @@ func (t *Tally) FindCommonVersion() (common record.Version) {
 		}
 		version := t.votes[slot].Version
 		voters := t.Filter(func(vote *message.Vote) bool { return vote.Version == version }) &^ t.partial
-		if counted |= voters; voters.Count() > bestCount {
+		counted |= voters
+		if voters.Count() > bestCount {
 			common, bestCount = version, voters.Count()
 		}
 	}

@@ -39,7 +39,8 @@ func (t *Tally) selectAcknowledgements(ordinary, joint ring.Slots) ring.Slots {
 	for slot := range joint.All() {
 		if continuing := t.votes[slot].Continuing; !seen.Has(slot) {
 			equal := joint & t.Filter(func(vote *message.Vote) bool { return vote.Continuing == continuing })
-			if seen |= equal; (equal & continuing).Count() > largest.Count() {
+			seen |= equal
+			if (equal & continuing).Count() > largest.Count() {
 				largest = equal & continuing
 			}
 		}

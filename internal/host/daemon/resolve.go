@@ -145,7 +145,8 @@ func (d *Daemon) addShippedHosts(resolver Resolver, shipped *ring.Network, saved
 			}
 			contacts = append(contacts, shipped.ExtraSupervisors...)
 			contacts = slices.DeleteFunc(contacts, func(contact ring.Contact) bool { return !contact.IsReachable() })
-			if d.Do(func(n *node.Node) { n.Router.AddBootstrapPeers(contacts) }); err == nil {
+			d.Do(func(n *node.Node) { n.Router.AddBootstrapPeers(contacts) })
+			if err == nil {
 				return
 			}
 			delay = ratelimit.ComputeBackoff(firstResolveRetryDelay, shipped.Timing.Lease, failureCount)

@@ -180,7 +180,10 @@ func (l *Loop) readDatagrams(receive func(netip.AddrPort, []byte)) error {
 				delay, l.receiveDelay = l.receiveDelay, 0
 				return delay
 			})
-		} else if errorCount++; errorCount == maxReadErrorCount || errors.Is(err, net.ErrClosed) {
+			continue
+		}
+		errorCount++
+		if errorCount == maxReadErrorCount || errors.Is(err, net.ErrClosed) {
 			return err
 		}
 	}

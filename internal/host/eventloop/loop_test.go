@@ -64,7 +64,8 @@ func TestPostAndDoAreSerializedAndOrdered(t *testing.T) {
 	callbackCount := 0
 	runLoop(t, l, func(stop func()) {
 		countCallback := func() {
-			if callbackCount++; callbackCount == 2*senderCount*postCount {
+			callbackCount++
+			if callbackCount == 2*senderCount*postCount {
 				stop()
 			}
 		}

@@ -12,7 +12,8 @@ func TestOffloadedWorkIsLimitedAndDoesNotBlockTheLoop(t *testing.T) {
 	runLoop(t, l, func(stop func()) {
 		for range maxOffloadedCount {
 			assert.True(t, offload(func() { <-released }, func() {
-				if doneCount++; doneCount == maxOffloadedCount {
+				doneCount++
+				if doneCount == maxOffloadedCount {
 					assert.True(t, offload(func() {}, stop))
 				}
 			}))

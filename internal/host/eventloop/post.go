@@ -65,7 +65,8 @@ type postQueue struct {
 func (q *postQueue) push(callback func()) (needsTurn bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.overflowed = q.overflowed || len(q.callbacks) == maxPostedCount; q.overflowed {
+	q.overflowed = q.overflowed || len(q.callbacks) == maxPostedCount
+	if q.overflowed {
 		return false, ErrOverloaded
 	}
 	q.callbacks = append(q.callbacks, callback)

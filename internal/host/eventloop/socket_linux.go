@@ -84,7 +84,8 @@ func (c *socketCall) receive(descriptor uintptr) (isDone bool) {
 }
 
 func (c *socketCall) send(descriptor uintptr) {
-	if c.invoke(unix.SYS_SENDMSG, descriptor); c.errno != 0 && c.controlSize > 0 {
+	c.invoke(unix.SYS_SENDMSG, descriptor)
+	if c.errno != 0 && c.controlSize > 0 {
 		// The host may have lost the source address.
 		c.controlSize = 0
 		c.invoke(unix.SYS_SENDMSG, descriptor)
@@ -176,7 +177,8 @@ func (s *rawSocket) ReadFromUDPAddrPort(buffer []byte) (int, netip.AddrPort, err
 	}
 	remote := netip.AddrPortFrom(address.Unmap(), binary.BigEndian.Uint16(from[portOffset:]))
 	var local netip.Addr
-	if s.arrivedAt, local = s.read.parseControl(); local.IsValid() {
+	s.arrivedAt, local = s.read.parseControl()
+	if local.IsValid() {
 		s.sourceMutex.Lock()
 		entry, isKnown := s.sources.Peek(remote)
 		if entry.address != local {

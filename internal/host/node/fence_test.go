@@ -286,7 +286,8 @@ func checkSupervisorFromItsKey(t *testing.T, start string) {
 		n.RunFor(duration)
 		n.SupervisorHost.SetReceiver(n.Supervisor.Receive)
 	}
-	switch n.RestoreSupervisor(store.Snapshot{}); start {
+	n.RestoreSupervisor(store.Snapshot{})
+	switch start {
 	case "unreachable at first":
 		admitOnly(netip.AddrPort{}, n.Parameters.Timing.Lease)
 	case "reached by one peer":

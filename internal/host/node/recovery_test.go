@@ -86,7 +86,8 @@ func TestMembersThatRestartAtNewAddressesNeedNoRecovery(t *testing.T) {
 			n.MakeAddress = func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }
 			n.RestartPeers(members[:movedCount])
 			n.RunFor(time.Minute)
-			if n.RequireAllSaved(); movedCount == 12 {
+			n.RequireAllSaved()
+			if movedCount == 12 {
 				// Four running members are too few to grant write leases, so writes wait for the supervisor.
 				n.RestartSupervisor()
 				n.writeWhenWritable(time.Minute)
@@ -162,7 +163,8 @@ func (n *testNetwork) waitUntilActive(timeout time.Duration, peers []*testPeer) 
 				if status.State != "active" || status.Config.Generation == 0 {
 					continue
 				}
-				if activeCounts[status.Config.Ref]++; activeCounts[status.Config.Ref] == len(peers) {
+				activeCounts[status.Config.Ref]++
+				if activeCounts[status.Config.Ref] == len(peers) {
 					return status.Config
 				}
 			}

@@ -189,7 +189,8 @@ func (d *Detector) setSuspect(peer *health, isSuspect bool) {
 	if peer.isSuspect() == isSuspect {
 		return
 	}
-	if peer.suspectSince = 0; isSuspect {
+	peer.suspectSince = 0
+	if isSuspect {
 		peer.suspectSince = peer.checkedAt
 	}
 	d.options.OnChange()

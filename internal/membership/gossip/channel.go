@@ -112,7 +112,8 @@ func (c *Channel) pull(claim ring.Claim, attempt int) {
 	if attempt%2 == 1 {
 		sources = roles.listCollectors()
 	}
-	if sources = slices.DeleteFunc(sources, func(slot int) bool { return slot == c.options.Slot }); len(sources) > 0 {
+	sources = slices.DeleteFunc(sources, func(slot int) bool { return slot == c.options.Slot })
+	if len(sources) > 0 {
 		c.options.Host.PullFrom(sources[c.options.Env.Random().IntN(len(sources))], claim.Kind)
 	}
 }

@@ -67,7 +67,8 @@ func (m *member) hasQuorum(claim ring.Claim) bool {
 }
 
 func (m *member) transmit(slot int, deliver func(*member)) {
-	if m.group.messageCount++; !m.group.silent.Has(slot) {
+	m.group.messageCount++
+	if !m.group.silent.Has(slot) {
 		m.group.After(hopDelay, func() { deliver(m.group.members[slot]) })
 	}
 }

@@ -80,7 +80,8 @@ func (p *Pool) Certify(claim ring.Claim, threshold int) *ring.Certificate {
 			continue
 		}
 		certificate.Signers = certificate.Signers.With(int(statement.Slot))
-		if certificate.Signatures = append(certificate.Signatures, statement.Signature); len(certificate.Signatures) == threshold {
+		certificate.Signatures = append(certificate.Signatures, statement.Signature)
+		if len(certificate.Signatures) == threshold {
 			return certificate
 		}
 	}

@@ -42,7 +42,8 @@ func buildTree(config *ring.Config, claim ring.Claim, unavailable ring.Slots) tr
 	monitors, order := config.Monitors(), slices.Collect(config.AllSlots().All())
 	var ranks [ring.MaxGroupSize]int
 	for slot := range order {
-		if ranks[slot] = int(random.Uint64() >> 40); !monitors.Has(slot) {
+		ranks[slot] = int(random.Uint64() >> 40)
+		if !monitors.Has(slot) {
 			ranks[slot] += 1 << 24
 		}
 	}

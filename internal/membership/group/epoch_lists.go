@@ -70,7 +70,8 @@ func (m *membership) fetchList() {
 			m.manager.acceptList(reply.List)
 		}
 		if m.findList() == list {
-			if m.listFailures = m.listFailures.With(slot); m.listFailures.Count() < fastListRequestCount {
+			m.listFailures = m.listFailures.With(slot)
+			if m.listFailures.Count() < fastListRequestCount {
 				m.scheduleTick(timing.FastTick)
 			}
 		}

@@ -44,7 +44,8 @@ func (m *membership) prepareMerge() {
 		m.router.Resolve(siblingKey, true, func(*ring.Proof, error) { m.scheduleTick(m.timing.Debounce) })
 	}
 	proof := m.router.Find(siblingKey)
-	if m.sibling = nil; proof == nil || !m.isSibling(proof.Config()) {
+	m.sibling = nil
+	if proof == nil || !m.isSibling(proof.Config()) {
 		return
 	}
 	m.sibling = proof.Config()

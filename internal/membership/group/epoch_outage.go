@@ -63,7 +63,8 @@ func (m *membership) listDeferredSuspects() ring.Slots {
 	silent := m.detector.ListSimultaneouslySilent(m.config, m.timing.Outage)
 	// In a storm, several suspicions are always recent.
 	isStorm := silent != m.detector.ListRecentlySilent(m.config, m.timing.Outage)
-	if silent &^= m.listStartedEvictions(); isStorm || silent.Count() < 2 || m.isBusy() || m.getReports().HasManySuspects() {
+	silent &^= m.listStartedEvictions()
+	if isStorm || silent.Count() < 2 || m.isBusy() || m.getReports().HasManySuspects() {
 		return 0
 	}
 	return silent

@@ -41,7 +41,8 @@ func (d *diskMonitor) check(interval time.Duration) {
 func (g *Manager) checkDisk() {
 	g.env.After(g.timing.Tick, g.checkDisk)
 	hadFailed := g.disk.hasFailed
-	if g.disk.check(g.timing.Tick); g.disk.hasFailed && !hadFailed {
+	g.disk.check(g.timing.Tick)
+	if g.disk.hasFailed && !hadFailed {
 		g.env.Logger().Warn("the disk completes no write: giving up all slots until it does", "error", g.store.Err())
 		g.scheduleTicks()
 	}

@@ -44,7 +44,8 @@ func (g *Manager) learnCurrentConfig(prefix keyspace.Prefix) {
 
 // completeView asks a member of v for the proof or the predecessors that v lacks.
 func (g *Manager) completeView(v *view) {
-	if g.completeMerge(v); g.isFullyKnown(v.tag) {
+	g.completeMerge(v)
+	if g.isFullyKnown(v.tag) {
 		return
 	}
 	if member, found := g.pickMember(v.config); found && !g.dropped.Includes(v.config.Ref) {
@@ -139,7 +140,8 @@ func (g *Manager) joinPredecessors(v *view) {
 func (s *services) publishRoute(v *view) {
 	if v.proof != nil && v.proof != v.routedProof && (v.isActive() || v.config.Origin == ring.OriginRecovery || v.certifyReady() != nil) {
 		// A membership outlasts the revocation of its proof, which a thief may have signed.
-		if v.routedProof = v.proof; !v.hasOldSignature(s.network) || v.proof.Verify(s.network) == nil {
+		v.routedProof = v.proof
+		if !v.hasOldSignature(s.network) || v.proof.Verify(s.network) == nil {
 			s.router.Add(v.proof)
 		}
 	}

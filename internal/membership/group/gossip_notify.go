@@ -21,7 +21,8 @@ func (s *services) notify(config *ring.Config, slots ring.Slots, v *view) {
 
 // notifyOne is notify for one random element of slots.
 func (s *services) notifyOne(config *ring.Config, slots ring.Slots, v *view) {
-	if slots &^= s.detector.ListSuspects(config); slots != 0 {
+	slots &^= s.detector.ListSuspects(config)
+	if slots != 0 {
 		s.notify(config, ring.Slots(0).With(s.pickSlot(slots)), v)
 	}
 }

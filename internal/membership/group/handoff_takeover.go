@@ -55,7 +55,8 @@ func (m *membership) startTakeover() {
 	remainingCount := len(m.predecessors)
 	for _, predecessor := range m.predecessors {
 		cancels = append(cancels, m.takeOverFrom(predecessor, func() {
-			if remainingCount--; remainingCount == 0 {
+			remainingCount--
+			if remainingCount == 0 {
 				m.finishTakeover()
 				m.manager.advance()
 			}

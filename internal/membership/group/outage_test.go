@@ -36,7 +36,8 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 				if !isCopyRequest(m) {
 					return 0
 				}
-				if requestedAt = n.Now(); test.victimCount > config.FaultLimit() {
+				requestedAt = n.Now()
+				if test.victimCount > config.FaultLimit() {
 					n.RetryDelay = time.Millisecond
 				}
 				return 15 * time.Second

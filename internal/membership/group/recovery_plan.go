@@ -43,7 +43,8 @@ func (m *membership) listRecoveryPredecessors() []*view {
 	slices.SortFunc(chain, func(a, b *view) int {
 		return cmp.Or(a.config.Compare(b.config.Ref), bytes.Compare(a.hash[:], b.hash[:]))
 	})
-	if chain = slices.Compact(chain); len(chain) > ring.MaxPredecessors && m.promised != nil && m.promised.holdsPredecessorState() {
+	chain = slices.Compact(chain)
+	if len(chain) > ring.MaxPredecessors && m.promised != nil && m.promised.holdsPredecessorState() {
 		chain = slices.DeleteFunc(chain, func(v *view) bool { return m.promised.succeeds(v) && m.isFailedRecovery(v) })
 	}
 	return chain

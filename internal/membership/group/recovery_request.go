@@ -64,7 +64,8 @@ func (m *membership) checkStall() {
 		m.arbiter.SampleConnectivity()
 	}
 	m.findMovedMembers()
-	if m.stalled = m.detectStall(); !m.stalled {
+	m.stalled = m.detectStall()
+	if !m.stalled {
 		m.stall, m.request = nil, nil
 		return
 	}

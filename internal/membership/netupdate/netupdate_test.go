@@ -98,7 +98,8 @@ func TestRevocationRemovesCandidateLists(t *testing.T) {
 			for _, proof := range p.Groups.Proofs() {
 				request := &message.ListRequest{Tag: message.NewTag(proof.Config().Hash())}
 				rpc.Call(p.Transport, ring.Contact{ID: p.Transport.Self()}, request, rpc.CallOptions{Timeout: time.Second}, func(reply *message.ListReply, err error) {
-					if require.NoError(t, err); reply.List != nil {
+					require.NoError(t, err)
+					if reply.List != nil {
 						listCount++
 					}
 				})

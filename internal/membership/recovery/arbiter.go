@@ -155,7 +155,8 @@ func (a *Arbiter) probeGroup(sample *connectivitySample, config, stalled *ring.C
 	for range min(sampledMemberCount, slots.Count()) {
 		slot := a.options.PickSlot(slots)
 		contact := config.Contact(slot)
-		if slots = slots.Without(slot); stalled.FindSlot(contact.ID) >= 0 || slices.Contains(sample.probed, contact.ID) {
+		slots = slots.Without(slot)
+		if stalled.FindSlot(contact.ID) >= 0 || slices.Contains(sample.probed, contact.ID) {
 			continue
 		}
 		sample.probed = append(sample.probed, contact.ID)

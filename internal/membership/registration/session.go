@@ -73,7 +73,8 @@ func (s *session) scheduleAttempt(delay time.Duration) {
 
 func (s *session) scheduleRetry(cause error) {
 	s.lastErr = cause
-	if s.failureCount++; s.failureCount >= warningFailureCount && !s.IsRegistered() && !errors.Is(cause, s.loggedErr) {
+	s.failureCount++
+	if s.failureCount >= warningFailureCount && !s.IsRegistered() && !errors.Is(cause, s.loggedErr) {
 		s.loggedErr = cause
 		s.env.Logger().Warn("the peer is not registered, and gets no new slots", "cause", cause, "supervisor_address", s.getSupervisor().Address)
 	}

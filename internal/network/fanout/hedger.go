@@ -65,7 +65,8 @@ func (h *Hedger) Add(timeout time.Duration) *Request {
 
 // Shorten makes r overdue after timeout, unless it would be sooner.
 func (h *Hedger) Shorten(r *Request, timeout time.Duration) {
-	if r.dueAt = min(r.dueAt, h.env.Now()+timeout); r.isPending {
+	r.dueAt = min(r.dueAt, h.env.Now()+timeout)
+	if r.isPending {
 		h.scheduleWake(r.dueAt + ComputeLoadExtension(h.signal))
 	}
 }
@@ -88,7 +89,8 @@ func ComputeLoadExtension(signal overload.Signal) time.Duration {
 }
 
 func (h *Hedger) scheduleWake(at time.Duration) {
-	if at = (at + timerResolution - 1).Truncate(timerResolution); !h.isStopped && (h.wakeAt == 0 || at < h.wakeAt) {
+	at = (at + timerResolution - 1).Truncate(timerResolution)
+	if !h.isStopped && (h.wakeAt == 0 || at < h.wakeAt) {
 		h.cancelWake.Stop()
 		h.wakeAt, h.cancelWake = at, h.env.After(max(at-h.env.Now(), 0), h.expireRequests)
 	}
@@ -100,7 +102,8 @@ func (h *Hedger) expireRequests() {
 	var nextAt time.Duration
 	for _, r := range h.requests {
 		dueAt := r.dueAt + extension
-		if r.isPending = dueAt > h.env.Now(); r.isPending && (nextAt == 0 || dueAt < nextAt) {
+		r.isPending = dueAt > h.env.Now()
+		if r.isPending && (nextAt == 0 || dueAt < nextAt) {
 			nextAt = dueAt
 		}
 	}

@@ -95,7 +95,8 @@ func (g *mockGateway) setRefusing(isRefusing bool) {
 }
 
 func (g *mockGateway) choosePort(requested uint16) uint16 {
-	if requested = cmp.Or(requested, testPort); requested == g.takenPort {
+	requested = cmp.Or(requested, testPort)
+	if requested == g.takenPort {
 		return requested + 1
 	}
 	return requested
@@ -130,7 +131,8 @@ func (g *mockGateway) servePCP(t *testing.T) {
 			return request
 		}
 		binary.BigEndian.PutUint16(request[42:], port)
-		if request[1] |= 0x80; !g.setMapping(map[byte]string{17: "udp", 6: "tcp"}[request[36]], port, binary.BigEndian.Uint32(request[4:]) > 0) {
+		request[1] |= 0x80
+		if !g.setMapping(map[byte]string{17: "udp", 6: "tcp"}[request[36]], port, binary.BigEndian.Uint32(request[4:]) > 0) {
 			request[3] = 2
 			binary.BigEndian.PutUint32(request[4:], 0)
 		}

@@ -42,7 +42,8 @@ func (l *forwardingLoad) hasCapacity(source netip.Prefix, byteCount int) bool {
 
 func (l *forwardingLoad) add(source netip.Prefix, byteCount int) {
 	l.total += byteCount
-	if l.bySource[source] += byteCount; l.bySource[source] == 0 {
+	l.bySource[source] += byteCount
+	if l.bySource[source] == 0 {
 		delete(l.bySource, source)
 	}
 }

@@ -56,7 +56,8 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 	}
 	if first := write.Records[0]; first.Role == record.RoleFence {
 		base, _ := v.store.Lookup(first.NameKey())
-		if vote.Version = base.Version; base.Version.Compare(write.Base) > 0 {
+		vote.Version = base.Version
+		if base.Version.Compare(write.Base) > 0 {
 			return v.loadRecord(base.Key)
 		}
 	}

@@ -124,7 +124,8 @@ func (v *Replica) VoteOnRead(read *message.Read) (message.Vote, *record.Record) 
 	}
 	vote := message.Vote{Status: message.VoteVersion, Ref: membership.Config.Ref, Version: entry.Version, IsPartial: membership.IsPartial}
 	vote.Expired = v.hasPassed(entry.ExpiresAt)
-	if vote.Deadline = read.Deadline; read.Deadline == message.DeadlineNow {
+	vote.Deadline = read.Deadline
+	if read.Deadline == message.DeadlineNow {
 		vote.Deadline = v.readClock()
 	}
 	vote.IsPastDeadline = v.hasPassed(vote.Deadline)

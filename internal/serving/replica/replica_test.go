@@ -169,7 +169,8 @@ func TestWorkRisesWithWriteRateAndDecays(t *testing.T) {
 	for sequence := range uint64(15) {
 		write := f.buildWrite(sequence + 1)
 		vote := f.getVote(write)
-		if demands = append(demands, vote.WorkBits); vote.Status == message.VoteSaved {
+		demands = append(demands, vote.WorkBits)
+		if vote.Status == message.VoteSaved {
 			continue
 		}
 		challenge := message.DeriveWorkChallenge(vote.Ref, write.Digest())

@@ -103,11 +103,13 @@ func (t *subscriptionTable) remove(removed *subscription) {
 	}
 	removed.cancelExpiry()
 	t.count--
-	if t.countByClient[client]--; t.countByClient[client] == 0 {
+	t.countByClient[client]--
+	if t.countByClient[client] == 0 {
 		delete(t.countByClient, client)
 	}
 	watched := t.byKey[key]
-	if watched.subscriptions = slices.Delete(watched.subscriptions, index, index+1); len(watched.subscriptions) == 0 {
+	watched.subscriptions = slices.Delete(watched.subscriptions, index, index+1)
+	if len(watched.subscriptions) == 0 {
 		watched.cancelTimeout.Stop()
 		delete(t.byKey, key)
 	}
@@ -150,7 +152,8 @@ func (v *Replica) handleWriteStored(_ *rpc.Request, stored *message.WriteStored)
 	}
 	watched := v.subscriptions.byKey[stored.Key]
 	if entry, _ := v.store.Lookup(stored.Key); watched != nil && stored.Version.Compare(entry.Version) >= 0 {
-		if watched.stored = stored.Version; stored.Version == entry.Version {
+		watched.stored = stored.Version
+		if stored.Version == entry.Version {
 			v.notifySubscribers(stored.Key, watched)
 		}
 	}
@@ -200,7 +203,8 @@ func (v *Replica) sendNotification(watched *watchedKey, s *subscription) {
 	s.notified, s.isNotifying = watched.current, true
 	options := rpc.CallOptions{Timeout: notificationTimeout, OnBehalfOf: s.request, IsNamedByRequester: true}
 	v.transport.Call(subscriber, s.notified, options, func(_ message.Message, err error) {
-		if s.isNotifying = false; err != nil {
+		s.isNotifying = false
+		if err != nil {
 			v.subscriptions.remove(s)
 		} else {
 			v.sendNotification(watched, s)

@@ -185,7 +185,8 @@ func (v *Replica) storeWrite(membership Membership, request *rpc.Request, write 
 	}
 	change := v.planChange(write)
 	change.sender = writedebt.NewAccount(membership.Config, request.From, request.Address, write.IsForwarded())
-	if vote.Status, vote.WorkBits = v.checkQuota(membership, write, change); vote.Status == message.VoteSaved {
+	vote.Status, vote.WorkBits = v.checkQuota(membership, write, change)
+	if vote.Status == message.VoteSaved {
 		vote.Status = v.applyChange(membership, change)
 	}
 	return vote

@@ -143,7 +143,8 @@ func (h *handoff) addCheckpoint(checkpoint *message.Checkpoint, source ring.Cont
 		return
 	}
 	h.log("checkpoint known")
-	if r.checkpoint = checkpoint; h.takeover != nil {
+	r.checkpoint = checkpoint
+	if h.takeover != nil {
 		h.takeover.startDownload(r)
 	}
 }

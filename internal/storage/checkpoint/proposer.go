@@ -106,7 +106,8 @@ func buildHints(merged store.Index, own []statesync.Entry, differences [][]state
 	countLacking := func(heldEntries []statesync.Entry, weight int) {
 		for _, held := range heldEntries {
 			if entry, _ := merged.Lookup(held.Key); entry.Version.Compare(held.Version) > 0 {
-				if lackingCounts[held.Key] += weight; lackingCounts[held.Key] == weight {
+				lackingCounts[held.Key] += weight
+				if lackingCounts[held.Key] == weight {
 					hints = append(hints, statesync.Entry{Key: held.Key, Version: entry.Version})
 				}
 			}

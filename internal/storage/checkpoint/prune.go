@@ -92,7 +92,8 @@ func (p *pruner) buildPage(index uint64) page {
 func (g page) addFilter(filter keyFilter, threshold int) (keys []keyspace.Key) {
 	for index, key := range g.keys {
 		if !filter.mayContain(key) {
-			if g.lackingCounts[index]++; int(g.lackingCounts[index]) == threshold {
+			g.lackingCounts[index]++
+			if int(g.lackingCounts[index]) == threshold {
 				keys = append(keys, key)
 			}
 		}
@@ -108,7 +109,8 @@ func (p *pruner) takeSample(threshold int) {
 		slot := picker.PickSlot(asked)
 		asked = asked.With(slot)
 		p.requestFilter(slot, sample.prefix, 0, func(filter keyFilter) {
-			if rareKeyCount += len(sample.addFilter(filter, sampleSize/2+1)); rareKeyCount >= threshold {
+			rareKeyCount += len(sample.addFilter(filter, sampleSize/2+1))
+			if rareKeyCount >= threshold {
 				p.startPruning()
 			}
 		})

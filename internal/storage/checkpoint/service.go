@@ -65,14 +65,16 @@ func BuildScope(predecessor, successor *ring.Config) message.Scope {
 // acquireHandoff returns the state of a handoff, which lives until Retention after each release.
 func (s *Service) acquireHandoff(predecessor, successor *ring.Config) (h *handoff, release func()) {
 	scope := BuildScope(predecessor, successor)
-	if h = s.handoffs[scope]; h == nil {
+	h = s.handoffs[scope]
+	if h == nil {
 		h = newHandoff(s.options, predecessor, successor)
 		s.handoffs[scope] = h
 	}
 	h.referenceCount++
 	return h, func() {
 		h.env.After(s.options.Retention, func() {
-			if h.referenceCount--; h.referenceCount == 0 {
+			h.referenceCount--
+			if h.referenceCount == 0 {
 				h.unpublishRoots()
 				delete(s.handoffs, scope)
 			}

@@ -113,7 +113,8 @@ func (g *signer) discardKeys(keys []keyspace.Key) {
 	for _, key := range keys {
 		entry, _ := g.frozen.Lookup(key)
 		isCurrentEra := entry.Version.Era() >= g.handoff.predecessor.Era
-		if g.setFrozenState(g.frozen.Without(key)); isCurrentEra && g.mayDiscard(key) {
+		g.setFrozenState(g.frozen.Without(key))
+		if isCurrentEra && g.mayDiscard(key) {
 			g.handoff.sync.Store.Discard(key)
 		}
 	}

@@ -46,7 +46,8 @@ func (s *Service) TakeOver(predecessor, successor *ring.Config, onDone func()) e
 	var subscriber func()
 	unsubscribe := sync.OnceFunc(func() {
 		release()
-		if t.subscribers = slices.DeleteFunc(t.subscribers, func(other *func()) bool { return other == &subscriber }); len(t.subscribers) == 0 {
+		t.subscribers = slices.DeleteFunc(t.subscribers, func(other *func()) bool { return other == &subscriber })
+		if len(t.subscribers) == 0 {
 			t.stop()
 		}
 	})

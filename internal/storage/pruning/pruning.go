@@ -101,7 +101,8 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 	}
 	p.isMeasuring = true
 	p.options.GetNetworkTime(key, measurementTimeout, func(now time.Time, err error) {
-		if p.isMeasuring, p.failedAt = false, e.Now(); err == nil {
+		p.isMeasuring, p.failedAt = false, e.Now()
+		if err == nil {
 			p.networkTime, p.localTime, p.measuredAt, p.failedAt = now, e.WallTime(), e.Now(), 0
 			p.forgetBlobs()
 		}

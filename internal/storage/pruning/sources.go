@@ -30,7 +30,8 @@ func (c *sourceClaims) countPassed(expiresAt uint64) (count int) {
 // this transfer for its quorum, so one honest source or the local wall clock suffices.
 func (p *Pruner) MayBePruned(key keyspace.Key, expiresAt uint64, sources *ring.Config, slot int) bool {
 	e := p.options.Env
-	if p.measureIfDue(key); p.HasPassed(expiresAt) {
+	p.measureIfDue(key)
+	if p.HasPassed(expiresAt) {
 		return true
 	}
 	claims, _ := p.claims.Get(sources.Ref)

@@ -147,7 +147,8 @@ func CheckMembersServing(transport rpc.Transport, config *ring.Config, slots rin
 			if err != nil || !reply.IsServing {
 				return
 			}
-			if missingCount--; missingCount == 0 {
+			missingCount--
+			if missingCount == 0 {
 				onServing()
 			}
 		})

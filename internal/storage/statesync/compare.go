@@ -98,7 +98,8 @@ type comparison struct {
 func (s *Service) Compare(options Comparison, onDone func(Difference, error)) env.Cancel {
 	options.MaxNewerCount = min(cmp.Or(options.MaxNewerCount, maxNewerCount), maxNewerCount)
 	c := &comparison{Comparison: options, service: s, current: options.Base, subtrees: []keyspace.Prefix{options.Prefix}, onDone: onDone}
-	if c.difference.SourceState = math.MaxUint8; c.UsesSketch {
+	c.difference.SourceState = math.MaxUint8
+	if c.UsesSketch {
 		c.symbolEnd, c.subtrees = firstSymbolCount, nil
 	}
 	binary.BigEndian.PutUint64(c.salt[:], s.Env.Random().Uint64())
@@ -152,7 +153,8 @@ func (c *comparison) isStepDone() bool {
 func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message.Summary) error {
 	c.difference.SourceState = min(c.difference.SourceState, summary.SourceState)
 	isFirst := !c.hasReplied
-	if c.hasReplied = true; isFirst && c.OnFirstReply != nil {
+	c.hasReplied = true
+	if isFirst && c.OnFirstReply != nil {
 		c.OnFirstReply()
 	}
 	switch {
@@ -167,7 +169,8 @@ func (c *comparison) handleSummary(requested []keyspace.Prefix, summary *message
 	case isFirst && c.Root != nil:
 		newer := ListNewer(summary.Hints, c.Base)
 		c.current, c.newerCount, c.difference.Hints = MergeEntries(c.Base, newer), len(newer), summary.Hints
-		if c.isRebased = true; c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
+		c.isRebased = true
+		if c.current.Digest(c.Prefix) == store.Digest(*c.Root) {
 			c.symbolEnd = 0
 			return c.checkLimits()
 		}
@@ -194,7 +197,8 @@ func (c *comparison) verifySketch(sourceDigest message.Fingerprint) {
 }
 
 func (c *comparison) handleSymbols(symbols sketch) error {
-	if c.symbols = append(c.symbols, symbols...); len(c.symbols) != int(c.symbolEnd) {
+	c.symbols = append(c.symbols, symbols...)
+	if len(c.symbols) != int(c.symbolEnd) {
 		return fmt.Errorf("%w: %d symbols, %d requested", ErrInvalidReply, len(c.symbols), c.symbolEnd)
 	}
 	parts, isComplete := decodeDifference(c.symbols, c.service.summarizer.computeSketch(c.current, c.Prefix), c.Prefix)
@@ -276,7 +280,8 @@ func (c *comparison) addEntries(prefix keyspace.Prefix, entries []Entry) error {
 		return !isAfter(change.Key, c.after) || end != nil && isAfter(change.Key, end)
 	})
 	newer := ListNewer(changes, c.current)
-	if c.newerCount += len(newer); c.isSecondPass {
+	c.newerCount += len(newer)
+	if c.isSecondPass {
 		changes = newer
 	}
 	c.difference.Changes = append(c.difference.Changes, changes...)

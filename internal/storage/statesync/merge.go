@@ -141,7 +141,8 @@ func (j *merge) compareSource(slot int) {
 		case j.OnCompared != nil:
 			j.OnCompared(slot, difference)
 		}
-		if j.compared = j.compared.With(slot); difference.SourceState >= SourceRunning {
+		j.compared = j.compared.With(slot)
+		if difference.SourceState >= SourceRunning {
 			j.running = j.running.With(slot)
 		}
 		if j.RefutesKeys {
@@ -179,7 +180,8 @@ func (j *merge) retrySource(slot int, err error) {
 	source := &j.sources[slot]
 	j.compared, source.missing = j.compared.Without(slot), nil
 	source.cancel = j.service.StartRetryTimer(source.failureCount, func() { j.compareSource(slot) })
-	if source.failureCount++; errors.Is(err, rpc.ErrTimeout) {
+	source.failureCount++
+	if errors.Is(err, rpc.ErrTimeout) {
 		source.timeoutCount++
 	}
 }
@@ -225,7 +227,8 @@ func (j *merge) selectSources() (selected ring.Slots) {
 	slots := slices.SortedStableFunc(j.compared.All(), func(a, b int) int { return len(j.sources[a].missing) - len(j.sources[b].missing) })
 	medianAllowance, timeAllowance, now := 2*len(j.sources[slots[(len(slots)-1)/2]].missing), 0, j.service.Env.Now()
 	// Colluders answer first, so the others get time to make them unnecessary.
-	if j.thresholdAt = cmp.Or(j.thresholdAt, now); j.hasAllowanceStarted() {
+	j.thresholdAt = cmp.Or(j.thresholdAt, now)
+	if j.hasAllowanceStarted() {
 		timeAllowance = int((now - j.startedAt).Seconds() * allowanceRate)
 	}
 	keys := map[keyspace.Key]bool{}
@@ -293,7 +296,8 @@ func (j *merge) fetchSource(slot int) {
 	cancelHedge := overload.StartTimer(s.Env, s.Transport, hedgeDelay, overload.Reply, func() { release(1 + maxFetchCount/len(entries)) })
 	cancelFetch := s.fetchFrom(entries, j.Sources, slot, source.timeoutCount, func(err error) {
 		cancelHedge()
-		if j.fetching = j.fetching.Without(slot); err != nil {
+		j.fetching = j.fetching.Without(slot)
+		if err != nil {
 			j.retrySource(slot, err)
 		}
 		release(1)

@@ -208,7 +208,8 @@ func TestMergeContinuesAfterATimeout(t *testing.T) {
 	stallEnd, replyCount := g.Now()+stallDuration, 0
 	// The only source falls silent after its first reply.
 	sources[0].EditReply = func(_, reply message.Message) message.Message {
-		if replyCount++; replyCount > 1 && g.Now() < stallEnd {
+		replyCount++
+		if replyCount > 1 && g.Now() < stallEnd {
 			return nil
 		}
 		return reply

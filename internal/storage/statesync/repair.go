@@ -76,7 +76,8 @@ func (r *Repairer) Start(s *Service, options Repair) {
 		newer := ListNewer(difference.Changes, s.Store)
 		finishSession := func(error) {
 			// A failed session leaves the result of the previous one.
-			if r.isRunning = false; len(difference.Changes)+len(r.holderCounts) > 0 && options.OnDifference != nil {
+			r.isRunning = false
+			if len(difference.Changes)+len(r.holderCounts) > 0 && options.OnDifference != nil {
 				options.OnDifference(len(r.holderCounts))
 			}
 		}
@@ -112,7 +113,8 @@ func (r *Repairer) handleFailure(s *Service, options Repair, err error) {
 	if !errors.Is(err, ErrWorkLimit) || !options.MayFetch {
 		return
 	}
-	if r.failureCount++; r.failureCount == maxRepairFailures {
+	r.failureCount++
+	if r.failureCount == maxRepairFailures {
 		r.isRunning, r.failureCount = true, 0
 		r.cancelCopy = s.Copy(options.Config.Prefix, func() (*ring.Config, Scope) { return options.Config, options.Scope }, func() { r.isRunning = false })
 	}
@@ -129,7 +131,8 @@ func (r *Repairer) confirmEntries(newer []Entry, prefix keyspace.Prefix, partner
 	for _, entry := range newer {
 		part := entry.Key.Prefix(prefix.Length + itemKeyBits)
 		holderCount := previous[part] + 1
-		if r.holderCounts[part] = holderCount; holderCount > 2 || holderCount == 2 && len(confirmed) < maxRepairCount {
+		r.holderCounts[part] = holderCount
+		if holderCount > 2 || holderCount == 2 && len(confirmed) < maxRepairCount {
 			confirmed = append(confirmed, entry)
 		}
 	}

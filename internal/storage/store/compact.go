@@ -82,7 +82,8 @@ func (s *Store) continueCompaction() error {
 		s.copyNextPrefix(c)
 	}
 	if len(c.remaining) == 0 && s.copyStates(c, sizeLimit) && s.permanentErr == nil {
-		if s.logStart, s.compaction = c.nextStart, nil; s.logStart < c.end {
+		s.logStart, s.compaction = c.nextStart, nil
+		if s.logStart < c.end {
 			s.startPass(c.end)
 		}
 	}

@@ -100,7 +100,8 @@ func (n *node) insert(entry *Entry, depth int) {
 		if len(n.entries) == cap(n.entries) {
 			n.entries = append(make([]Entry, 0, len(n.entries)+bucketGrowth), n.entries...)
 		}
-		if n.entries = slices.Insert(n.entries, index, *entry); len(n.entries) > bucketSize {
+		n.entries = slices.Insert(n.entries, index, *entry)
+		if len(n.entries) > bucketSize {
 			*n = buildNode(n.entries, depth)
 		}
 	}
@@ -123,7 +124,8 @@ func buildNode(entries []Entry, depth int) (n node) {
 
 // remove deletes the existing entry of key below n, which is at depth.
 func (n *node) remove(key *keyspace.Key, depth int) {
-	switch n.unshare(); {
+	n.unshare()
+	switch {
 	case n.children == nil:
 		index, _ := n.search(key)
 		n.entries = slices.Delete(n.entries, index, index+1)
@@ -154,7 +156,8 @@ func (n *node) refreshTotals() {
 	n.liveCount, n.liveByteCount, n.promiseCount, n.repeatedCount = 0, 0, 0, 0
 	for index := range n.entries {
 		size := uint64(n.entries[index].Size)
-		if n.byteCount += size; !n.entries[index].isHeader {
+		n.byteCount += size
+		if !n.entries[index].isHeader {
 			n.liveCount, n.liveByteCount = n.liveCount+1, n.liveByteCount+size
 		} else if n.entries[index].Role != record.RoleRecord {
 			n.promiseCount++
@@ -209,7 +212,8 @@ func (n *node) deleteOutside(keep []keyspace.Prefix, prefix keyspace.Prefix) {
 		for index := range n.children {
 			n.children[index].deleteOutside(keep, prefix.Extend(uint64(index), 1))
 		}
-		if n.refreshTotals(); n.recordCount > bucketSize {
+		n.refreshTotals()
+		if n.recordCount > bucketSize {
 			return
 		}
 	}

@@ -186,7 +186,10 @@ func (s *scanner) findCommittedEnd(offset int64) int64 {
 		if f == nil {
 			hasGap = true
 			offset++
-		} else if offset += int64(len(f)); f.kind() == frameCommit && (!hasGap || s.hasDataFrom(offset)) {
+			continue
+		}
+		offset += int64(len(f))
+		if f.kind() == frameCommit && (!hasGap || s.hasDataFrom(offset)) {
 			committedEnd, hasGap = offset, false
 		}
 	}
@@ -210,7 +213,8 @@ func (s *scanner) readFrame(offset int64) frame {
 	if f == nil || !f.hasValidHeader() {
 		return nil
 	}
-	if f = s.read(offset, frameHeaderSize+int64(f.payloadSize())); f == nil || !f.isValidAt(offset) {
+	f = s.read(offset, frameHeaderSize+int64(f.payloadSize()))
+	if f == nil || !f.isValidAt(offset) {
 		return nil
 	}
 	return f
@@ -222,7 +226,8 @@ func (s *scanner) read(offset, size int64) []byte {
 	}
 	if offset < s.bufferOffset || offset+size > s.bufferOffset+int64(len(s.buffer)) {
 		s.buffer = append(s.buffer[:0], make([]byte, min(max(size, readAheadSize), s.end-offset))...)
-		if s.bufferOffset = offset; s.disk.Read(s.buffer, offset) != nil {
+		s.bufferOffset = offset
+		if s.disk.Read(s.buffer, offset) != nil {
 			s.readBlocks()
 		}
 	}

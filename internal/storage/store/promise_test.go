@@ -92,7 +92,8 @@ func fillRange(t testing.TB, nameCount int, promiseRole func(index int) record.R
 		if role := promiseRole(index); role != record.RoleRecord {
 			f.put(makePromise(r, role))
 		}
-		if f.put(r); index%100 == 0 {
+		f.put(r)
+		if index%100 == 0 {
 			f.waitForSync()
 		}
 	}

@@ -43,7 +43,8 @@ func (s Index) Prove(prefix keyspace.Prefix, key keyspace.Key) (proof Proof) {
 		entries = halves[bit]
 	}
 	if len(entries) == 1 {
-		if proof.Version = entries[0].Version; entries[0].Key != key {
+		proof.Version = entries[0].Version
+		if entries[0].Key != key {
 			proof.OtherKey = new(entries[0].Key)
 		}
 	}
@@ -61,7 +62,8 @@ func (p *Proof) Verify(root Digest, prefix keyspace.Prefix, key keyspace.Key) (v
 		if p.OtherKey != nil {
 			leaf.Key = *p.OtherKey
 		}
-		if digest = hashLeaf(&leaf); leaf.Key == key {
+		digest = hashLeaf(&leaf)
+		if leaf.Key == key {
 			version = p.Version
 		}
 	}

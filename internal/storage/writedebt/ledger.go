@@ -118,7 +118,8 @@ func (l *Ledger) Settle(prefix keyspace.Prefix, startedAt time.Duration, lacks f
 		case lacks(s.entry):
 			l.openDebt(s.account).missingSize += s.size
 			// The fewer members hold a record, the more sessions miss it, and the more copies it needs.
-			if s.missCount++; s.missCount < maxMissCount {
+			s.missCount++
+			if s.missCount < maxMissCount {
 				kept = append(kept, s)
 			}
 		default:

@@ -88,7 +88,8 @@ func falsifyBase(c *Colluder, request *rpc.Request, reply message.Message) bool 
 		bases = append(bases, &forged)
 	}
 	base := pickRandom(c, bases)
-	if vote.Standing, vote.Version = message.StandingAccepted, (record.Version{}); base != nil {
+	vote.Standing, vote.Version = message.StandingAccepted, (record.Version{})
+	if base != nil {
 		vote.Version = base.Version()
 	}
 	return c.castVote(request, write, vote, pickRandom(c, []*record.Record{base, base, nil}))
@@ -104,7 +105,8 @@ func claimRival(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	own := write.Records[0]
 	old, _ := c.oldRecords.Get(record.RolePromise.DeriveKey(own.NameKey()))
 	rival := pickRandom(c, []*record.Record{relabel(own, record.RoleFence), c.forgeRecord(relabel(own, record.RoleFence)), old, c.lastRecord, nil})
-	if vote.Standing, vote.Version = message.StandingContested, c.forgeRecord(own).Version(); rival != nil {
+	vote.Standing, vote.Version = message.StandingContested, c.forgeRecord(own).Version()
+	if rival != nil {
 		vote.Version = rival.Version()
 	}
 	return c.castVote(request, write, vote, rival)

@@ -68,7 +68,8 @@ func (m *FreezeMeter) pollStatuses() {
 			m.open = append(m.open, freeze{ref: ref, start: m.env.Now()})
 		}
 	}
-	if m.isPolling = len(m.open) > 0; m.isPolling {
+	m.isPolling = len(m.open) > 0
+	if m.isPolling {
 		m.env.After(freezePollInterval, m.pollStatuses)
 	}
 }

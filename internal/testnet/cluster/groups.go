@@ -48,7 +48,8 @@ func (c *Cluster) ListHealthyGroups() (configs []*ring.Config) {
 	for _, peer := range c.Peers {
 		for _, status := range peer.Groups.Statuses() {
 			if peer.Host.IsRunning() && status.State == "active" {
-				if activeCounts[status.Config.Ref]++; activeCounts[status.Config.Ref] == status.Config.Size() {
+				activeCounts[status.Config.Ref]++
+				if activeCounts[status.Config.Ref] == status.Config.Size() {
 					configs = append(configs, status.Config)
 				}
 			}

@@ -34,7 +34,8 @@ func (d *driver) auditKeys(onDone func()) {
 	deadline := d.backend.Now() + d.scenario.Expect.AuditTimeout
 	pendingCount := len(keys) + 1
 	countDone := func() {
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			onDone()
 		}
 	}

@@ -128,7 +128,8 @@ func (b *fakeBackend) Send(id ProcessID, request Request) {
 	switch request.Action {
 	case ActionGet, ActionWatch: // A watch delivers only the initial state.
 		versions := b.versions[request.Key]
-		if reply.Versions = versions[max(0, len(versions)-1):]; len(versions) == 0 {
+		reply.Versions = versions[max(0, len(versions)-1):]
+		if len(versions) == 0 {
 			reply.Outcome = OutcomeNotFound
 		}
 		if b.alterLookup != nil && !b.alterLookup(versions, &reply) {

@@ -35,7 +35,10 @@ func runWorkers(taskCount, workerCount int, run func(index int, next func()), on
 		if startedCount < taskCount {
 			startedCount++
 			run(startedCount-1, next)
-		} else if activeCount--; activeCount == 0 {
+			return
+		}
+		activeCount--
+		if activeCount == 0 {
 			onDone()
 		}
 	}

@@ -66,7 +66,8 @@ func (d *driver) auditWatches() {
 	for _, p := range d.clients {
 		for _, w := range p.watches {
 			lookup := *w.operation
-			switch lookup.start = start; {
+			lookup.start = start
+			switch {
 			case max(w.operation.start, w.failedAt) > start:
 			case w.failedAt > 0:
 				d.recordLookup(&lookup, nil, false)

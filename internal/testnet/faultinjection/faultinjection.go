@@ -52,7 +52,8 @@ func Run(ctx context.Context, options Options) *Summary {
 			for count := startedCount.Add(1); count <= options.SeedCount && ctx.Err() == nil; count = startedCount.Add(1) {
 				result := RunSeed(options.FirstSeed+count-1, nil)
 				mutex.Lock()
-				if summary.add(result); options.OnResult != nil {
+				summary.add(result)
+				if options.OnResult != nil {
 					options.OnResult(result)
 				}
 				mutex.Unlock()

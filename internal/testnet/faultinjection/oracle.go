@@ -18,7 +18,8 @@ func (r *run) reportKeyViolation(key keyspace.Key, format string, arguments ...a
 // startedAt, and returns its version.
 func (r *run) checkResult(key keyspace.Key, result lookup.GetResult, startedAt time.Time) record.Version {
 	found := result.Record
-	if r.result.OutcomeCounts[describeOutcome(result)]++; found == nil {
+	r.result.OutcomeCounts[describeOutcome(result)]++
+	if found == nil {
 		return record.Version{}
 	}
 	hasExpiredBy := func(at time.Time) bool { return found.ExpiresAt != 0 && uint64(at.Unix()) >= found.ExpiresAt }

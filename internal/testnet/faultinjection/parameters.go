@@ -67,7 +67,8 @@ func drawParameters(random *rand.Rand) parameters {
 		minimalWrites:  random.IntN(2) == 0,
 	}
 	// The runs with fewer than f colluders allow old disks and recoveries.
-	if p.colluderSlots = p.getFaultLimit(); random.IntN(4) == 0 {
+	p.colluderSlots = p.getFaultLimit()
+	if random.IntN(4) == 0 {
 		p.colluderSlots = min(p.colluderSlots-1, invariant.ComputeRecoveryFaultLimit(p.groupSize))
 	}
 	return p

@@ -23,7 +23,8 @@ func (r *run) divideGroup() bool {
 	members, bridges := r.pickHonestMembers(config, config.Size()), r.listColluderEndpoints()&endpointSet(r.random.Uint64())
 	bridgeCount := r.random.IntN(maxBridgeCount + 1)
 	for rank, m := range members {
-		if inside = inside.Without(m.index); rank < bridgeCount {
+		inside = inside.Without(m.index)
+		if rank < bridgeCount {
 			bridges = bridges.With(m.index)
 		} else if rank%2 == 0 {
 			inside = inside.With(m.index)

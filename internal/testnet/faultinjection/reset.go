@@ -114,7 +114,8 @@ func (c *resetCommand) handleResult(results []loader.Result, err error) {
 	for _, result := range results {
 		c.result.OutcomeCounts["reset_"+string(result.Outcome)]++
 	}
-	if c.lastErr = err; errors.Is(err, loader.ErrInvalidState) {
+	c.lastErr = err
+	if errors.Is(err, loader.ErrInvalidState) {
 		c.monitor.ReportDefect("false refusal: the state of the reset is intact: %v", err)
 	}
 	if err != nil && (c.hasSigned || c.request.MembersGone) {
@@ -156,7 +157,8 @@ func (r *run) addFlags(request *loader.Request) {
 		if survivorCount >= config.MinPromises() {
 			continue
 		}
-		if request.AcceptRollback = true; r.monitor.MayHaveSavedWrites(config) {
+		request.AcceptRollback = true
+		if r.monitor.MayHaveSavedWrites(config) {
 			r.monitor.ReportBrokenAssumption(config.Prefix, "%s is reset from %d honest members", config.Ref, survivorCount)
 		}
 	}

@@ -150,7 +150,8 @@ func (r *run) waitUntil(timeout time.Duration, isDone func() bool) {
 	for deadline := r.network.Now() + timeout; r.network.Now() < deadline && r.monitor.Findings().Violation == ""; {
 		r.network.RunFor(sweepInterval)
 		r.recordDownMachines()
-		if r.monitor.Sweep(); isDone() {
+		r.monitor.Sweep()
+		if isDone() {
 			return
 		}
 	}

@@ -42,7 +42,8 @@ func (s *supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		})
 		return
 	case m.Step == message.ResetSample || m.Step == message.ResetSampleWitnesses:
-		if reply.Draft = s.draftFirstConfig(m.Prefix); reply.Draft == nil {
+		reply.Draft = s.draftFirstConfig(m.Prefix)
+		if reply.Draft == nil {
 			reply.Refusal = "too few peers run"
 		}
 	default:

@@ -140,7 +140,8 @@ func (r *run) readVersion(c *client, key keyspace.Key, onDone func(record.Versio
 			return
 		}
 		version := r.checkResult(key, result, startedAt)
-		if checkFreshness(version); version.Compare(newest) < 0 {
+		checkFreshness(version)
+		if version.Compare(newest) < 0 {
 			r.monitor.ReportDefect("non-monotonic read: key %.8s returned sequence %d after %d", key, version.Sequence, newest.Sequence)
 		}
 		r.result.ReadCount++

@@ -236,7 +236,8 @@ func (w *writeCall) requireVersion(expected record.Version) {
 	checkFreshness := w.monitor.BeginRead(w.key)
 	w.options.Condition = func(current lookup.GetResult) error {
 		version := w.checkResult(w.key, current, w.startedAt)
-		if checkFreshness(version); version != expected {
+		checkFreshness(version)
+		if version != expected {
 			return errVersionChanged
 		}
 		w.observed.RecordBase(version)

@@ -54,7 +54,8 @@ func (w *Write) RecordSent(version record.Version) {
 			h.key, version.Sequence, w.floor.Sequence)
 	}
 	// A revocation needs no promise, and no write can outrank one that has failed.
-	if w.sent = version; version.IsRevocation() {
+	w.sent = version
+	if version.IsRevocation() {
 		return
 	}
 	h.writes = append(h.writes, w)

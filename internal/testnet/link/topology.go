@@ -33,7 +33,8 @@ func NewTopology(seed uint64, regionShares []float64, getRTT func(probability fl
 func (t *Topology) Region(host int) int {
 	remainder := t.drawUniform(host, host)
 	for region, share := range t.regionShares {
-		if remainder -= share; remainder < 0 {
+		remainder -= share
+		if remainder < 0 {
 			return region
 		}
 	}

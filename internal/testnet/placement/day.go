@@ -56,7 +56,8 @@ func SimulateDay(options DayOptions) (worst Day) {
 			fall, rise = min(max(elapsed, 0), 1), min(max(elapsed-2, 0), 1)
 		}
 		m.hazards[step] = fall*math.Ln2 - math.Log(1-referenceHourlyChurn)*float64(step)/stepsPerHour
-		if m.sampleShares[step] = referenceColluderShare; !options.HasFixedShare {
+		m.sampleShares[step] = referenceColluderShare
+		if !options.HasFixedShare {
 			m.sampleShares[step] /= referenceColluderShare + (1-referenceColluderShare)*math.Exp2(rise-fall)
 		}
 	}
@@ -121,7 +122,8 @@ func (d *Day) addGroup(config *ring.Config) {
 			colluderCount++
 		}
 	}
-	if d.ColluderSlotCount += colluderCount; colluderCount > config.FaultLimit() {
+	d.ColluderSlotCount += colluderCount
+	if colluderCount > config.FaultLimit() {
 		d.OverFaultLimit++
 	}
 	if colluderCount >= config.Majority()-config.FaultLimit() {

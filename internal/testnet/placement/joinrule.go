@@ -115,7 +115,8 @@ func (r *joinRule) removePeer(region, index int) int32 {
 
 func (r *joinRule) countPeer(region int, peer int32, delta int) {
 	counts := &r.groups[region/r.regionsPerGroup]
-	if counts.size += delta; peer < r.colluderCount {
+	counts.size += delta
+	if peer < r.colluderCount {
 		counts.colluderCount += delta
 	}
 }

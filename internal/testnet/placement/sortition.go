@@ -90,7 +90,8 @@ func (s *sortition) registerMachine(index, tick int) {
 	binary.BigEndian.PutUint32(octets[:], m.address)
 	// A machine that an entry limit refuses stays unregistered until it rejoins.
 	m.entry, _ = s.registry.Register(ring.Contact{ID: id}, netip.AddrPortFrom(netip.AddrFrom4(octets), 1), time.Duration(tick)*tickDuration)
-	if m.leavesAt = neverLeaves; index >= s.countColluders() {
+	m.leavesAt = neverLeaves
+	if index >= s.countColluders() {
 		m.leavesAt = int32(tick + 1 + min(calendarSize-2, int(s.random.ExpFloat64()/s.computeLeaveRate())))
 		s.departures[m.leavesAt%calendarSize] = append(s.departures[m.leavesAt%calendarSize], int32(index))
 	}
@@ -158,7 +159,8 @@ func (s *sortition) drawCandidate(tick int) int32 {
 		}
 		m := &s.machines[binary.BigEndian.Uint64(entry.Contact.ID[:])]
 		isAnswered := m.entry == entry || m.leavesAt == neverLeaves && s.Addressing != Distinct
-		if s.registry.RecordChallenge(entry, isAnswered, now); isAnswered {
+		s.registry.RecordChallenge(entry, isAnswered, now)
+		if isAnswered {
 			return m.leavesAt
 		}
 	}

@@ -177,7 +177,8 @@ func (c *child) startDaemon() (err error) {
 	}
 	freezes := new(agent.FreezeMeter)
 	options.WrapTransport = func(e env.Env, key *identity.Key, transport rpc.Transport) rpc.Transport {
-		if transport = freezes.Wrap(e, transport); c.colluder != nil {
+		transport = freezes.Wrap(e, transport)
+		if c.colluder != nil {
 			return c.colluder.Wrap(e, key, transport)
 		}
 		return transport
@@ -294,7 +295,8 @@ func (c *child) requireLoopTurn() {
 	var hasTurned atomic.Bool
 	go c.daemon.Do(func(*node.Node) { hasTurned.Store(true) })
 	for range maxLoopStallSeconds {
-		if time.Sleep(time.Second); hasTurned.Load() {
+		time.Sleep(time.Second)
+		if hasTurned.Load() {
 			return
 		}
 	}

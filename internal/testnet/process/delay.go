@@ -104,7 +104,8 @@ func (q *delayQueue) popIfDue(buffer []byte) (datagram envelope, isDue bool) {
 	}
 	datagram = q.first.envelope
 	datagram.payload = buffer[:copy(buffer, datagram.payload)]
-	if q.first.CopyCount--; q.first.CopyCount <= 0 {
+	q.first.CopyCount--
+	if q.first.CopyCount <= 0 {
 		q.removeFirst()
 	}
 	return datagram, true
@@ -113,7 +114,8 @@ func (q *delayQueue) popIfDue(buffer []byte) (datagram envelope, isDue bool) {
 func (q *delayQueue) removeFirst() {
 	entry := q.first
 	q.count--
-	if q.first, entry.next = entry.next, nil; q.first == nil {
+	q.first, entry.next = entry.next, nil
+	if q.first == nil {
 		q.last = nil
 	} else {
 		q.first.previous = nil

@@ -109,12 +109,14 @@ func (s *emulatedStream) readSegment() (next segment, err error) {
 	}
 	packet := next.Packet
 	if delay := packet.ArrivesAt - s.socket.clock.now(); delay > 0 {
-		if s.arrivalTimer.Set(delay); !s.arrivalTimer.Wait() {
+		s.arrivalTimer.Set(delay)
+		if !s.arrivalTimer.Wait() {
 			return segment{}, net.ErrClosed
 		}
 	}
 	return next, s.retrySegment(func(l *link.Link, now time.Duration) time.Duration {
-		if packet.ArrivesAt = now; l.ReceiveSegment(packet) {
+		packet.ArrivesAt = now
+		if l.ReceiveSegment(packet) {
 			return 0
 		}
 		return link.RetransmissionInterval
@@ -133,7 +135,8 @@ func (s *emulatedStream) retrySegment(attempt func(l *link.Link, now time.Durati
 		if delay == 0 {
 			return nil
 		}
-		if time.Sleep(delay); s.isClosed.Load() {
+		time.Sleep(delay)
+		if s.isClosed.Load() {
 			return net.ErrClosed
 		}
 	}

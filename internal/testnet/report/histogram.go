@@ -58,7 +58,8 @@ func (h Histogram) Quantiles() Quantiles {
 	find := func(percent int) Number {
 		rank := (sampleCount*percent + 99) / 100
 		for _, bound := range bounds {
-			if rank -= h[bound]; rank <= 0 {
+			rank -= h[bound]
+			if rank <= 0 {
 				return Number(bound)
 			}
 		}

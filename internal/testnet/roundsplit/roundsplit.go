@@ -29,7 +29,8 @@ func Answer(server *rounds.Server, request *rpc.Request, m *message.Round, handl
 					return
 				}
 				votes[readIndex][keyIndex], hasVoted = voteReply.Vote, true
-				if missingCount--; missingCount == 0 {
+				missingCount--
+				if missingCount == 0 {
 					request.Reply(server.BuildReply(m, subjects, votes))
 				}
 			}})

@@ -31,7 +31,8 @@ type entryTally struct {
 // add compares the entries that client knows of key with the members.
 func (t *entryTally) add(client *peer, key keyspace.Key) {
 	s, entries := client.study, client.node.Router.ListEntries(key)
-	if t.lookupCount++; len(entries) == 0 {
+	t.lookupCount++
+	if len(entries) == 0 {
 		return
 	}
 	members, previousCount, nearest := s.getGroup(key).members, t.memberCount, math.Inf(1)
@@ -41,13 +42,15 @@ func (t *entryTally) add(client *peer, key keyspace.Key) {
 		if slot < 0 {
 			continue
 		}
-		if t.memberCount++; members[slot].profile.Role == link.Honest {
+		t.memberCount++
+		if members[slot].profile.Role == link.Honest {
 			t.honestCount++
 			rtt := s.topology.RTT(client.profile.Site.Host, members[slot].profile.Site.Host)
 			nearest = min(nearest, float64(rtt)/float64(time.Millisecond))
 		}
 	}
-	if t.milliseconds.Add(nearest); t.memberCount == previousCount {
+	t.milliseconds.Add(nearest)
+	if t.memberCount == previousCount {
 		t.noMemberCount++
 	}
 }

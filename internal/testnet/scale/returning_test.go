@@ -65,7 +65,8 @@ func (s returnStudy) buildOldRoutes(onlineShare float64) (routes []*ring.Proof) 
 		}
 		for range ring.MaxGroupSize {
 			p := s.addHomePeer()
-			if p.leavesAt = 0; p.Address.IsValid() && s.random.Float64() < onlineShare {
+			p.leavesAt = 0
+			if p.Address.IsValid() && s.random.Float64() < onlineShare {
 				p.leavesAt, p.group = math.MaxInt64, s.drawGroup()
 			}
 			config.Members = append(config.Members, p.Member)

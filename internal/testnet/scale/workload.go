@@ -175,7 +175,8 @@ func (w *workload) scheduleClient(at time.Duration, t *tally, keys []keyspace.Ke
 		start(client)
 		pendingCount := len(keys)
 		s.startLookups(t, client, keys, func() {
-			if pendingCount--; pendingCount == 0 {
+			pendingCount--
+			if pendingCount == 0 {
 				s.clock.After(clientLinger, client.stopAsClient)
 			}
 		})

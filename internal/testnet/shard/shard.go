@@ -46,7 +46,8 @@ func LoadHosts(ctx context.Context, path string) (hosts []netip.AddrPort, err er
 	lineNumbers := map[netip.AddrPort]int{}
 	for index, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		if line = strings.TrimSpace(line); line == "" {
+		line = strings.TrimSpace(line)
+		if line == "" {
 			continue
 		}
 		host, err := resolveHost(ctx, line)

@@ -95,7 +95,8 @@ func TestSaturatedGroupKeepsSavingWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			result := runOverload(t, "saturated_storm", 30, func(s *scenario.Scenario) {
 				s.Events, s.Records.Kinds[0].IsBlob = s.Events[:1], isBlob
-				if s.Load.LookupRate, s.Load.WriteRate = 0.001, 0.03; isBlob {
+				s.Load.LookupRate, s.Load.WriteRate = 0.001, 0.03
+				if isBlob {
 					s.Load.CreateShare = 1
 				}
 			})

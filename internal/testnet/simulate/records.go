@@ -20,7 +20,8 @@ func (b *Backend) seedRecords(loader *process, records []*record.Record, onDone 
 	pendingCount := 0
 	finishPeer := func(err error) {
 		firstErr = cmp.Or(firstErr, err)
-		if pendingCount--; pendingCount == 0 {
+		pendingCount--
+		if pendingCount == 0 {
 			loader.host.After(0, func() { onDone(firstErr) })
 		}
 	}

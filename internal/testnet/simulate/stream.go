@@ -40,7 +40,8 @@ type streamEnd struct {
 type segmentQueue struct{ steps []func() time.Duration }
 
 func (q *segmentQueue) push(l *lane, step func() time.Duration) {
-	if q.steps = append(q.steps, step); len(q.steps) == 1 {
+	q.steps = append(q.steps, step)
+	if len(q.steps) == 1 {
 		q.runSteps(l, 0)
 	}
 }
@@ -77,7 +78,8 @@ func (s *streams) acceptConnection(dialer *streamEnd) {
 	end := &streamEnd{streams: s, flow: link.Flow{From: dialer.flow.To, To: dialer.flow.From}, other: dialer}
 	dialer.other = end
 	end.notifyOther(0, env.StreamHandler.HandleOpen)
-	if end.handler = s.accept(dialer.flow.From, end); end.handler == nil {
+	end.handler = s.accept(dialer.flow.From, end)
+	if end.handler == nil {
 		end.Close()
 	}
 }
@@ -127,7 +129,8 @@ func (e *streamEnd) transmit(receiver *process, payloadBytes int, onArrival func
 
 func (e *streamEnd) deliver(receiver *process, packet link.Packet, onArrival func()) {
 	e.undelivered.push(e.backend.driver, func() time.Duration {
-		if packet.ArrivesAt = e.backend.Now(); !receiver.host.IsRunning() || !receiver.link.ReceiveSegment(packet) {
+		packet.ArrivesAt = e.backend.Now()
+		if !receiver.host.IsRunning() || !receiver.link.ReceiveSegment(packet) {
 			return link.RetransmissionInterval
 		}
 		e.backend.chargeSegment(receiver)

@@ -137,7 +137,8 @@ func (c *Core) wakeHost(h *Host) {
 		return
 	}
 	h.backlog.isRunnable = true
-	if c.runQueue = append(c.runQueue, h); len(c.runQueue) == 1 {
+	c.runQueue = append(c.runQueue, h)
+	if len(c.runQueue) == 1 {
 		c.startTurn()
 	}
 }
@@ -188,7 +189,8 @@ func (c *Core) runStep() {
 
 func (c *Core) endTurn() {
 	h := popFirst(&c.runQueue)
-	if h.backlog.isRunnable = len(h.backlog.timers)+len(h.backlog.datagrams) > 0; h.backlog.isRunnable {
+	h.backlog.isRunnable = len(h.backlog.timers)+len(h.backlog.datagrams) > 0
+	if h.backlog.isRunnable {
 		c.runQueue = append(c.runQueue, h)
 	}
 	if len(c.runQueue) > 0 {
