@@ -85,9 +85,9 @@ func TestUnsentWriteHasAKnownOutcome(t *testing.T) {
 
 func TestRevocationLocksOutAThief(t *testing.T) {
 	network, key := sharedNetwork(), pollen.GenerateKey()
-	owner, thief, address := network.NewClient(), network.NewClient(), pollen.Address{Owner: key.Owner(), Name: "profile"}
+	owner, attacker, address := network.NewClient(), network.NewClient(), pollen.Address{Owner: key.Owner(), Name: "profile"}
 	stolen := signDraft(t, network.Network, key, pollen.Record{Name: address.Name, Sequence: 1<<52 - 1})
-	require.NoError(t, thief.Publish(t.Context(), stolen))
+	require.NoError(t, attacker.Publish(t.Context(), stolen))
 	results, err := network.NewClient().Watch(t.Context(), address)
 	require.NoError(t, err)
 	require.Equal(t, "ok", (<-results).Outcome())
@@ -95,11 +95,11 @@ func TestRevocationLocksOutAThief(t *testing.T) {
 	revocation, err := owner.Revoke(t.Context(), key, address.Name)
 	require.NoError(t, err)
 	require.Equal(t, "revoked", (<-results).Outcome())
-	require.ErrorIs(t, thief.Publish(t.Context(), stolen), pollen.ErrRevoked)
-	_, err = thief.Put(t.Context(), key, address.Name, nil)
+	require.ErrorIs(t, attacker.Publish(t.Context(), stolen), pollen.ErrRevoked)
+	_, err = attacker.Put(t.Context(), key, address.Name, nil)
 	require.ErrorIs(t, err, pollen.ErrRevoked)
 	require.NotErrorIs(t, err, pollen.ErrNotFound)
-	found, err := thief.Get(t.Context(), address)
+	found, err := attacker.Get(t.Context(), address)
 	require.ErrorIs(t, err, pollen.ErrDeleted)
 	require.Equal(t, revocation.Hash(), found.Hash())
 }

@@ -109,9 +109,9 @@ func TestReplacementLeavesTheKeysOfAnotherNetwork(t *testing.T) {
 	f, other := createKeyFiles(t), createKeyFiles(t)
 	require.NoError(t, other.PrepareKey())
 	expected := other.readKeys()
-	mistaken := supervisor.NetworkEditor{NetworkFile: f.NetworkFile, DataDirectory: other.DataDirectory, RootKeyFile: filepath.Join(f.DataDirectory, supervisor.RootKeyFileName)}
-	require.ErrorContains(t, mistaken.PrepareKey(), "does not list")
-	require.ErrorContains(t, mistaken.ActivateKey(), "does not list")
+	invalid := supervisor.NetworkEditor{NetworkFile: f.NetworkFile, DataDirectory: other.DataDirectory, RootKeyFile: filepath.Join(f.DataDirectory, supervisor.RootKeyFileName)}
+	require.ErrorContains(t, invalid.PrepareKey(), "does not list")
+	require.ErrorContains(t, invalid.ActivateKey(), "does not list")
 	require.Equal(t, expected, other.readKeys())
 }
 

@@ -124,7 +124,7 @@ func (s *Supervisor) Status() (status Status, err error) {
 	status.NetworkID = s.network.ID()
 	addSummary(&status)
 	if isGenesisBlocked {
-		status.Summary = daemon.BlockedGenesisAdvice
+		status.Summary = daemon.BlockedGenesisHint
 	}
 	status.Warnings = append(status.Warnings, s.listNetworkFileWarnings(status.NetworkRevision)...)
 	status.Warnings = append(status.Warnings, listResetWarnings(local)...)

@@ -82,12 +82,12 @@ func TestRecordedCommandRestartsAPeerAndDownFindsIt(t *testing.T) {
 	address := saveGreeting(t, processes[1])
 	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, "up", "--dir", directory, "--peers", "8"), "are running")
 
-	victim := processes[2]
-	require.NoError(t, syscall.Kill(victim.PID, syscall.SIGKILL))
-	require.Eventually(t, func() bool { return !isRunning(victim.PID) }, commandTimeout, pollInterval)
-	restarted := startInBackground(t, victim.Command...)
+	target := processes[2]
+	require.NoError(t, syscall.Kill(target.PID, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return !isRunning(target.PID) }, commandTimeout, pollInterval)
+	restarted := startInBackground(t, target.Command...)
 	require.Eventually(t, func() bool {
-		body, isFound := callAPI(t, victim, http.MethodGet, "/v1/records/"+address, "")
+		body, isFound := callAPI(t, target, http.MethodGet, "/v1/records/"+address, "")
 		return isFound && body == "hello"
 	}, commandTimeout, pollInterval)
 

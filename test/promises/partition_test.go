@@ -104,8 +104,8 @@ func (r *relayedRun) waitUntilReplaced() {
 	r.waitUntilProgress()
 }
 
-// excuseOutage lets lookups fail until injectFault has returned and the groups are full.
-func (r *relayedRun) excuseOutage(injectFault func()) {
+// allowOutage lets lookups fail until injectFault has returned and the groups are full.
+func (r *relayedRun) allowOutage(injectFault func()) {
 	start := r.getTime()
 	defer func() { r.history.Outages = append(r.history.Outages, interval{start, r.getTime()}) }()
 	injectFault()
@@ -117,7 +117,7 @@ func (r *relayedRun) divideRing() {
 	members := r.pickMembers(groupSize)
 	others := r.listProcessesExcept(append(members, r.supervisor)...)
 	inside := slices.Concat(members[:len(members)/2], others[:len(others)/2])
-	r.excuseOutage(func() {
+	r.allowOutage(func() {
 		r.cutOffProcesses(bothDirections, inside, r.listProcessesExcept(inside...))
 		time.Sleep(stallDuration)
 		r.relay.unblockPaths(inside...)
@@ -132,7 +132,7 @@ func (r *relayedRun) restoreSupervisorBesideMinority() {
 	r.waitForResponse(r.supervisor, "/health/ready", "")
 	minority := r.pickMembers(faultLimit + 1)
 	r.isolateProcesses(bothDirections, minority, func() {
-		r.excuseOutage(r.waitUntilReplaced)
+		r.allowOutage(r.waitUntilReplaced)
 		r.killProcesses(r.supervisor)
 		r.restoreDisk(r.supervisor)
 		r.relay.unblockPaths(r.supervisor)
@@ -146,9 +146,9 @@ func (r *relayedRun) restoreSupervisorBesideMinority() {
 }
 
 func (r *relayedRun) listPartitionFaults() []fault {
-	isolateMembers := func(dropped direction, companions ...*process) func() {
+	isolateMembers := func(dropped direction, coIsolated ...*process) func() {
 		return func() {
-			r.isolateProcesses(dropped, append(r.pickMembers(faultLimit), companions...), r.waitUntilReplaced)
+			r.isolateProcesses(dropped, append(r.pickMembers(faultLimit), coIsolated...), r.waitUntilReplaced)
 		}
 	}
 	return []fault{

@@ -172,10 +172,10 @@ func TestCheckerFindsPlantedViolations(t *testing.T) {
 			h.Operations[forgedPut].IsForged, h.Operations[forgedPut].Outcome = false, outcomeOK
 		}},
 		{"P1", "one sequence saved twice", func(h *history) {
-			twin := h.Operations[firstPut]
-			twin.Value = "twin"
-			twin.Version.Hash = hashHeader(encodeHeader(h.Owner, twin))
-			h.Operations = append(h.Operations, twin)
+			clone := h.Operations[firstPut]
+			clone.Value = "twin"
+			clone.Version.Hash = hashHeader(encodeHeader(h.Owner, clone))
+			h.Operations = append(h.Operations, clone)
 		}},
 		{"P2", "tombstone lost", func(h *history) { h.copyRecord(auditGet, secondPut) }},
 		{"P2", "key unreadable", func(h *history) { h.setFailure(auditGet, outcomeUnavailable) }},

@@ -25,8 +25,8 @@ const (
 	productionFaultLimit                     = 21
 	// The first bootstrapCount peers are in the network file, and keep their addresses.
 	bootstrapCount = 3
-	// Each wave of the turnover replaces waveSize peers.
-	waveCount, waveSize = 3, 18
+	// Each batch of the turnover replaces batchSize peers.
+	batchCount, batchSize = 3, 18
 	// maxOutageDuration is the time within which docs/membership.md promises to heal a range with a majority.
 	maxOutageDuration = time.Minute
 	// firstPort is below the ephemeral ports, so no outgoing connection takes the port of a daemon that is down.
@@ -114,9 +114,9 @@ func (r *productionRun) recordOutage(injectFault func()) {
 
 // turnOverPeers replaces 40% of the peers with new identities. Half of them announce their exit.
 func (r *productionRun) turnOverPeers() {
-	for wave := range slices.Chunk(r.peers[bootstrapCount:][:waveCount*waveSize], waveSize) {
-		r.stopProcesses(syscall.SIGTERM, wave[:waveSize/2]...)
-		r.killProcesses(wave[waveSize/2:]...)
+	for wave := range slices.Chunk(r.peers[bootstrapCount:][:batchCount*batchSize], batchSize) {
+		r.stopProcesses(syscall.SIGTERM, wave[:batchSize/2]...)
+		r.killProcesses(wave[batchSize/2:]...)
 		for _, p := range wave {
 			r.eraseDisk(p)
 		}

@@ -80,8 +80,8 @@ func (r *upgradeRun) restartGracefully(p *process) {
 	r.waitForResponse(p, "/health/ready", "")
 }
 
-// rollPeers restarts one peer after another with the program at path.
-func (r *upgradeRun) rollPeers(peers []*process, path string) {
+// restartPeersInTurn restarts one peer after another with the program at path.
+func (r *upgradeRun) restartPeersInTurn(peers []*process, path string) {
 	for _, p := range peers {
 		p.Command[0] = path
 		r.restartGracefully(p)
@@ -106,17 +106,17 @@ func TestRollingUpgradeAndRollbackFailNoLookup(t *testing.T) {
 	r.startProcesses()
 	r.injectFaults([]fault{
 		{"half upgraded", func() {
-			r.rollPeers(r.peers[:groupSize/2], newPath)
+			r.restartPeersInTurn(r.peers[:groupSize/2], newPath)
 			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="",version=.*\} 5\n`)
 			r.waitForResponse(r.supervisor, "/metrics", `_version\{capabilities="bit63",version="next"\} 5\n`)
 		}},
 		{"all but one upgraded", func() {
-			r.rollPeers(r.peers[groupSize/2:groupSize-1], newPath)
+			r.restartPeersInTurn(r.peers[groupSize/2:groupSize-1], newPath)
 		}},
-		{"all upgraded", func() { r.rollPeers(r.peers[groupSize-1:], newPath) }},
+		{"all upgraded", func() { r.restartPeersInTurn(r.peers[groupSize-1:], newPath) }},
 		{"three rolled back", func() {
-			r.rollPeers(r.peers[:faultLimit], oldPath)
+			r.restartPeersInTurn(r.peers[:faultLimit], oldPath)
 		}},
-		{"all rolled back", func() { r.rollPeers(r.peers[faultLimit:], oldPath) }},
+		{"all rolled back", func() { r.restartPeersInTurn(r.peers[faultLimit:], oldPath) }},
 	}, 1)
 }

@@ -109,8 +109,8 @@ func (c *Call) summarizeLeaders() (s leaderSummary) {
 	return s
 }
 
-// mayAskLeader reports whether the round may ask a further leader. Under overload, most queries are those of later rounds.
-func (c *Call) mayAskLeader(s leaderSummary) bool {
+// mayQueryLeader reports whether the round may query a further leader. Under overload, most queries are those of later rounds.
+func (c *Call) mayQueryLeader(s leaderSummary) bool {
 	failureLimit, refusalLimit := maxLeaders, maxLeaderRefusals
 	if c.round > 0 {
 		failureLimit, refusalLimit = maxLeaders/2, 1
@@ -133,7 +133,7 @@ func (c *Call) lead(useful ring.Slots) {
 	if summary.refusalCount > 0 && !c.IsPrepared {
 		c.policy.maxBackoffStep = refusedBackoffStep
 	}
-	if !c.mayAskLeader(summary) || t.IsQuorum(useful) || t.Route.Monitors&^summary.used == 0 {
+	if !c.mayQueryLeader(summary) || t.IsQuorum(useful) || t.Route.Monitors&^summary.used == 0 {
 		return
 	}
 	monitors := c.rankForwarders(t.Route.Monitors&^summary.used, func(slot int) time.Duration { return c.computeLeaderPenalty(slot, useful) })

@@ -28,8 +28,8 @@ const (
 // unresolvedVote is an abstention, or a vote in a configuration whose proof the client lacks.
 type unresolvedVote struct {
 	message.Vote
-	voter   ring.Contact
-	isAsked bool
+	voter     ring.Contact
+	isQueried bool
 }
 
 // locator is the state with which a call finds configurations other than its first.
@@ -70,7 +70,7 @@ func (l *locator) chooseSource(minVotes, minAbstentions int) (source *unresolved
 			score++
 		}
 		isCredible := counts[vote.Ref] > minVotes && (vote.Status != message.VoteAbstain || usesAbstainers && counts[vote.Ref] > minAbstentions)
-		if isCredible && !vote.isAsked && score > bestScore {
+		if isCredible && !vote.isQueried && score > bestScore {
 			source, bestScore = &l.unresolved[index], score
 		}
 	}
@@ -118,7 +118,7 @@ func (c *Call) fetchConfiguration() {
 		exact = new(source.Ref)
 	}
 	voter, fetch := source.voter, c.hedger.Add(c.collector.ranker.EstimateTimeout(source.voter.ID))
-	source.isAsked, l.fetch, l.fetchCount, l.targetFetchCount = true, fetch, l.fetchCount+1, l.targetFetchCount+1
+	source.isQueried, l.fetch, l.fetchCount, l.targetFetchCount = true, fetch, l.fetchCount+1, l.targetFetchCount+1
 	c.Trace.Emit(tracing.Route, voter.ID, "request the configuration in which it votes")
 	c.collector.router.Fetch(voter, c.Key, exact, func(_ *routing.Route, err error) {
 		fetch.End()
@@ -142,15 +142,15 @@ func (c *Call) watchRoute() {
 		c.searchRoute()
 	case route.IsUnconfirmed(now):
 		// After a long absence, most saved routes have lost all their members.
-		c.scheduleRouteReview(staleRouteDelay / 2)
+		c.scheduleRouteCheck(staleRouteDelay / 2)
 	default:
-		c.scheduleRouteReview(staleRouteDelay)
+		c.scheduleRouteCheck(staleRouteDelay)
 	}
 }
 
-// scheduleRouteReview searches after delay if the route is suspect then. Load postpones that, but
+// scheduleRouteCheck searches after delay if the route is suspect then. Load postpones that, but
 // leaves most of the remaining time for the search and the queries after it.
-func (c *Call) scheduleRouteReview(delay time.Duration) {
+func (c *Call) scheduleRouteCheck(delay time.Duration) {
 	collector := c.collector
 	delay += c.policy.latency
 	extended := overload.ExtendTimeout(collector.transport, delay+2*collector.transport.GetQueueDelay(), overload.Fallback)
@@ -158,7 +158,7 @@ func (c *Call) scheduleRouteReview(delay time.Duration) {
 		if c.isRouteSuspect() {
 			c.searchRoute()
 		} else {
-			c.scheduleRouteReview(routing.SearchInterval)
+			c.scheduleRouteCheck(routing.SearchInterval)
 		}
 	})
 }
@@ -189,7 +189,7 @@ func (c *Call) searchRoute() {
 		if found != c.target.Route {
 			delay = staleRouteDelay
 		}
-		c.scheduleRouteReview(delay)
+		c.scheduleRouteCheck(delay)
 		c.adoptNewestRoute()
 		c.Advance()
 	})

@@ -108,9 +108,9 @@ func (c *Client) WatchAddress(owner identity.ID, name string, hasEnded func() bo
 	cancelName := c.WatchUntil(key, hasEnded, func(result GetResult) {
 		w.latest = &result
 		if cancelControl == nil && !errors.Is(result.Err, ErrQuota) {
-			cancelControl = c.watches.AddAuxiliary(record.MaskItem(key), hasEnded, func(watch.Result) { w.review() })
+			cancelControl = c.watches.AddAuxiliary(record.MaskItem(key), hasEnded, func(watch.Result) { w.checkProgress() })
 		}
-		w.review()
+		w.checkProgress()
 	})
 	return func() {
 		cancelName()
@@ -119,8 +119,8 @@ func (c *Client) WatchAddress(owner identity.ID, name string, hasEnded func() bo
 	}
 }
 
-// review starts one read at a time, so that a stream of versions cannot keep it from ending.
-func (w *accountWatch) review() {
+// checkProgress starts one read at a time, so that a stream of versions cannot keep it from ending.
+func (w *accountWatch) checkProgress() {
 	reviewed := w.latest
 	switch {
 	case reviewed.Err != nil:
@@ -133,10 +133,10 @@ func (w *accountWatch) review() {
 			if control.Err != nil {
 				w.cancelRead = w.client.env.After(time.Second, func() {
 					w.cancelRead = nil
-					w.review()
+					w.checkProgress()
 				})
 			} else if w.latest != reviewed {
-				w.review()
+				w.checkProgress()
 			}
 			w.deliver(checkSigner(*reviewed, control))
 		})
@@ -205,9 +205,9 @@ func (q *putQueue) certify(control *record.Record) error {
 	return nil
 }
 
-// reviewCertificate handles err of the running write if an outdated certificate can be its cause, and reports whether it
+// handleOutdatedCertificate handles err of the running write if an outdated certificate can be its cause, and reports whether it
 // does. The puts start again if the account has a later generation, unless their record is sent.
-func (q *putQueue) reviewCertificate(err error) bool {
+func (q *putQueue) handleOutdatedCertificate(err error) bool {
 	w := q.running
 	isRefusal := errors.Is(err, ErrSuperseded) || errors.Is(err, record.ErrInvalid)
 	if !w.last.isInAccount() || !isRefusal || q.reviewed == w {

@@ -152,17 +152,17 @@ func (b *batch) startRound(r *round) {
 }
 
 // handleFailure splits b if the round has failed because of culprit, or else fails all its records.
-func (b *batch) handleFailure(culprit *record.Record, result roundResult) {
-	j, index := b.job, slices.Index(b.records, culprit)
+func (b *batch) handleFailure(rejected *record.Record, result roundResult) {
+	j, index := b.job, slices.Index(b.records, rejected)
 	switch {
 	case errors.Is(result.err, errSeveralQueries):
 		j.replaceBatch(b, nil, b.records[:index], b.records[index:])
 	case errors.Is(result.err, errContested) && len(b.records) > 1:
 		j.replaceBatch(b, nil, b.records[index:index+1], slices.Concat(b.records[:index], b.records[index+1:]))
 	case errors.Is(result.err, errEarlierEra):
-		b.dropRecord(culprit, result.explainError(culprit, j.options.AllowsNewer, b.isPrepared))
+		b.dropRecord(rejected, result.explainError(rejected, j.options.AllowsNewer, b.isPrepared))
 	default:
-		j.replaceBatch(b, result.explainError(culprit, j.options.AllowsNewer, b.isPrepared))
+		j.replaceBatch(b, result.explainError(rejected, j.options.AllowsNewer, b.isPrepared))
 	}
 }
 

@@ -103,8 +103,8 @@ func (m *modelCluster) addModelMembers() []*static.Peer {
 	return members
 }
 
-// settle gives the monitors of groups the traffic of a running network, and then kills some members.
-func (m *modelCluster) settle(groups ...[]*static.Peer) {
+// warmUpGroups gives the monitors of groups the traffic of a running network, and then kills some members.
+func (m *modelCluster) warmUpGroups(groups ...[]*static.Peer) {
 	client := m.AddReader()
 	m.connect(client, true)
 	client.Endpoint.SetUploadLimit(1 << 30)
@@ -184,7 +184,7 @@ func BenchmarkCall(b *testing.B) {
 				m := newModelCluster(b, s, seed)
 				members := m.addModelMembers()
 				proof := m.StartGroup("*", 1, members)
-				m.settle(members)
+				m.warmUpGroups(members)
 				clients := make([]*static.Peer, benchmarkClientCount)
 				for index := range clients {
 					clients[index] = m.AddReader(proof)

@@ -65,7 +65,7 @@ func BenchmarkUpload(b *testing.B) {
 		groups = append(groups, m.addModelMembers())
 		proofs = append(proofs, m.StartGroup(fmt.Sprintf("%04b", index), 1, groups[index]))
 	}
-	m.settle(groups...)
+	m.warmUpGroups(groups...)
 	for _, name := range []string{"put", "retry"} {
 		writer := m.AddReader()
 		m.connect(writer, true)

@@ -27,11 +27,11 @@ type waiter struct {
 // Get calls began. It waits for the previous read of key, for at most half of timeout.
 func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 	latest := c.latestReads[key]
-	if latest != nil && !latest.hasAsked() && len(latest.waiters) < maxReadWaiters {
+	if latest != nil && !latest.hasQueried() && len(latest.waiters) < maxReadWaiters {
 		return latest
 	}
 	r := c.newRead(key, timeout, nil)
-	if latest != nil && latest.hasAsked() {
+	if latest != nil && latest.hasQueried() {
 		wait := maxPreviousWait
 		if c.aggregation.IsHot(key) {
 			wait = aggregation.ReadInterval
@@ -50,8 +50,8 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 	return r
 }
 
-// hasAsked reports whether r may have sent a query to a member or an aggregator.
-func (r *read) hasAsked() bool {
+// hasQueried reports whether r may have sent a query to a member or an aggregator.
+func (r *read) hasQueried() bool {
 	return r.call.HasAsked() || r.hot != nil && r.hot.HasAsked()
 }
 

@@ -178,13 +178,13 @@ func TestSlowWriteBelowALaterConditionalOneIsNotReportedAsSaved(t *testing.T) {
 		delayRecords(members, map[*static.Peer]time.Duration{slow: 5 * time.Second})
 		late := startPut(c, slow, c.Owner, record.Record{Name: "counter", Value: []byte("late")}, options)
 		c.RunFor(2 * time.Second)
-		winner := runPut(c, other, record.Record{Name: "counter"}, requireVersion(nil))
-		require.NoError(t, winner.err)
+		prevailing := runPut(c, other, record.Record{Name: "counter"}, requireVersion(nil))
+		require.NoError(t, prevailing.err)
 		awaitPuts(c, late)
 		require.ErrorIs(t, late.err, lookup.ErrUnavailable)
 		require.ErrorIs(t, late.err, lookup.ErrOutcomeUnknown)
 		require.Len(t, late.attempts, 1)
-		c.RequireRecord(c.AddReader(proof), winner.attempts[0])
+		c.RequireRecord(c.AddReader(proof), prevailing.attempts[0])
 	}
 }
 

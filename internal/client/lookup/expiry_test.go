@@ -36,9 +36,9 @@ func falsifyTime(colluders []*static.Peer, offset time.Duration) {
 	}
 }
 
-// requireTimelyExpiry checks that r is live, and then that it has expired, while the colluders and
+// requireExpiryInTime checks that r is live, and then that it has expired, while the colluders and
 // the reader's clock claim the opposite. Readers cache r, as after a write that timed out.
-func requireTimelyExpiry(c *static.Cluster, r *record.Record, colluders []*static.Peer, proofs ...*ring.Proof) {
+func requireExpiryInTime(c *static.Cluster, r *record.Record, colluders []*static.Peer, proofs ...*ring.Proof) {
 	for _, offset := range []time.Duration{clockError, -clockError} {
 		falsifyTime(colluders, offset)
 		reader := c.AddReader(proofs...)
@@ -57,7 +57,7 @@ func TestUnsavedVersionExpiresOnTime(t *testing.T) {
 		for index, holders := range [][]*static.Peer{nil, honest[:1], colluders, slices.Concat(colluders, honest[:1])} {
 			unsaved := signExpiring(c, uint64(2+index), testLifetime)
 			c.StoreRecord(unsaved, holders)
-			requireTimelyExpiry(c, unsaved, colluders, proof)
+			requireExpiryInTime(c, unsaved, colluders, proof)
 		}
 	})
 }
@@ -69,7 +69,7 @@ func TestColludersThatDenySavedVersionCannotMoveItsExpiry(t *testing.T) {
 		// The colluders acknowledged the write too.
 		c.StoreRecord(saved, honest[:22])
 		honest[0].Kill()
-		requireTimelyExpiry(c, saved, colluders, proof)
+		requireExpiryInTime(c, saved, colluders, proof)
 	})
 }
 
@@ -97,7 +97,7 @@ func TestHoldersDecideExpiryWithoutCheck(t *testing.T) {
 		}
 	}
 	// Nine of any eleven votes are a majority.
-	requireTimelyExpiry(c, saved, members[:2], proof)
+	requireExpiryInTime(c, saved, members[:2], proof)
 }
 
 func TestExpiredVersionStaysExpired(t *testing.T) {
@@ -120,7 +120,7 @@ func TestHotReadOfUnsavedVersionExpiresOnTime(t *testing.T) {
 	// With 21 running holders, every quorum has too few of them.
 	h.StoreRecord(unsaved, honest[:22])
 	honest[0].Kill()
-	requireTimelyExpiry(h.Cluster, unsaved, colluders, h.Proofs...)
+	requireExpiryInTime(h.Cluster, unsaved, colluders, h.Proofs...)
 }
 
 func TestAttestationMustDecideExpiry(t *testing.T) {
@@ -165,6 +165,6 @@ func TestExpiryNeedsNoCheckBesideFaultLimitLiars(t *testing.T) {
 			return false
 		}
 	}
-	requireTimelyExpiry(c, saved, members[:5], proof)
+	requireExpiryInTime(c, saved, members[:5], proof)
 	knownbug.ExpectMiss(t, "reads with a deadline", checkCount, 0, 48)
 }

@@ -16,18 +16,18 @@ func TestRevocationOutranksTheLastSequenceOfAnyEra(t *testing.T) {
 	for _, era := range []uint16{0, 3} {
 		c := static.New(t)
 		proof := c.StartGroup("*", 1, c.AddMembers(7), func(config *ring.Config) { config.Era = era })
-		owner, thief := c.AddReader(proof), c.AddReader(proof)
+		owner, attacker := c.AddReader(proof), c.AddReader(proof)
 		stolen := c.SignValue("presence", uint64(era+1)<<record.EraShift-1)
-		require.NoError(t, c.Write(thief, stolen))
+		require.NoError(t, c.Write(attacker, stolen))
 		require.ErrorIs(t, runPut(c, owner, record.Record{Name: "presence"}, lookup.WriteOptions{}).err, lookup.ErrSuperseded)
 
 		draft := record.Record{Kind: record.KindRevocation, Name: "presence"}
 		revocation := c.Put(owner, draft)
-		require.ErrorIs(t, runPut(c, thief, record.Record{Name: "presence"}, lookup.WriteOptions{}).err, lookup.ErrRevoked)
-		err := c.Write(thief, stolen)
+		require.ErrorIs(t, runPut(c, attacker, record.Record{Name: "presence"}, lookup.WriteOptions{}).err, lookup.ErrRevoked)
+		err := c.Write(attacker, stolen)
 		require.ErrorIs(t, err, lookup.ErrRevoked)
 		require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
-		require.Equal(t, revocation, c.Put(thief, draft))
+		require.Equal(t, revocation, c.Put(attacker, draft))
 		c.RequireRecord(c.AddReader(proof), revocation)
 	}
 }

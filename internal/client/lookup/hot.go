@@ -30,7 +30,7 @@ func (r *read) HandleHotKey() {
 // HandleFallback implements aggregation.Reader.
 func (r *read) HandleFallback() {
 	if r.state == readAggregating {
-		r.askMembers()
+		r.queryMembers()
 	} else {
 		r.call.Advance()
 	}

@@ -169,7 +169,7 @@ func (w *keyWrite) prepare() {
 	r := w.newPrepare(record.RolePromise, message.WriteTerms{AllowsNewer: w.isInformed}, func(result roundResult) {
 		switch {
 		case errors.Is(result.err, errContested):
-			w.isInformed, w.highestSequence = true, max(w.highestSequence, result.rival.Sequence)
+			w.isInformed, w.highestSequence = true, max(w.highestSequence, result.conflicting.Sequence)
 			w.prepare()
 		case errors.Is(result.err, errEarlierEra):
 			w.isInformed, w.highestSequence = false, uint64(result.config.Era)<<record.EraShift

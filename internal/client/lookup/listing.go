@@ -155,7 +155,7 @@ func (r *listingRead) ListUseful(t *collection.Tally) ring.Slots {
 	if r.fetcher == nil || t.Config().Ref != r.fetcher.votes.Config().Ref {
 		return useful
 	}
-	failed, slow := r.fetcher.listDoubtful()
+	failed, slow := r.fetcher.listUnconfirmed()
 	useful &^= failed
 	for slot := range (useful & slow).All() {
 		if (t.Voted() &^ useful).Count() < t.Config().Size()-t.Config().Quorum() {

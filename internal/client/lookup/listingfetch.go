@@ -138,8 +138,8 @@ func (f *setFetcher) buildPartial() *quorum.Listing {
 	return partial
 }
 
-// listDoubtful returns the voters whose votes are of no use, and those whose sets are slow and may have no honest voter.
-func (f *setFetcher) listDoubtful() (failed, slow ring.Slots) {
+// listUnconfirmed returns the voters whose votes are of no use, and those whose sets are slow and may have no honest voter.
+func (f *setFetcher) listUnconfirmed() (failed, slow ring.Slots) {
 	failed = f.votes.Filter(func(vote *message.Vote) bool { return vote.Version.Sequence <= f.options.MinControl })
 	_, slow = f.listOverfull()
 	for _, set := range f.sets {
@@ -156,7 +156,7 @@ func (f *setFetcher) listDoubtful() (failed, slow ring.Slots) {
 
 // addVotes takes the first vote of each member from latest, and a later one if that is of more use.
 func (f *setFetcher) addVotes(latest *quorum.Tally) {
-	failed, _ := f.listDoubtful()
+	failed, _ := f.listUnconfirmed()
 	for slot := range latest.FilterStatus(message.VoteVersion).All() {
 		vote, previous := latest.GetVote(slot), f.votes.GetVote(slot)
 		isBetter := failed.Has(slot) || f.covered[vote.Version] && !f.covered[previous.Version] || previous.IsPartial && !vote.IsPartial
@@ -261,13 +261,13 @@ func (f *setFetcher) chooseSource(set *votedSet, idle ring.Slots) (slot int) {
 
 // selectBatch returns missing items of set that are not on their way. Another set gets one tick for an item.
 func (f *setFetcher) selectBatch(set *votedSet) (batch []record.Item) {
-	now, doubtfulCount := f.client.env.Now(), 0
+	now, unconfirmedCount := f.client.env.Now(), 0
 	for _, item := range set.missing {
 		if !f.hasHonestHolder(item) {
-			doubtfulCount++
+			unconfirmedCount++
 		}
 	}
-	isAllowed := doubtfulCount <= firstAllowance<<min(f.tickCount/retryTickCount, 16)
+	isAllowed := unconfirmedCount <= firstAllowance<<min(f.tickCount/retryTickCount, 16)
 	for _, item := range set.missing {
 		isRequested := env.IsRecent(max(f.requestedAt[item], set.requestedAt[item]), now, listingTickInterval)
 		if !isRequested && len(batch) < message.MaxKeyCount && (isAllowed || f.hasHonestHolder(item)) {

@@ -437,20 +437,20 @@ func TestPublicationFailsWithoutEffectBelowAFailedWrite(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(4)
 	proof := c.StartGroup("*", 1, members)
-	rivals := []*record.Record{c.SignValue("list", 3), c.Sign(record.Record{Name: "list", Sequence: 3})}
-	slices.SortFunc(rivals, compareVersions)
+	conflicts := []*record.Record{c.SignValue("list", 3), c.Sign(record.Record{Name: "list", Sequence: 3})}
+	slices.SortFunc(conflicts, compareVersions)
 	dropWrites(members, true)
-	require.ErrorIs(t, c.Write(c.AddReader(proof), rivals[1]), lookup.ErrOutcomeUnknown)
+	require.ErrorIs(t, c.Write(c.AddReader(proof), conflicts[1]), lookup.ErrOutcomeUnknown)
 	dropWrites(members, false)
 	for _, options := range []lookup.WriteOptions{{}, {Condition: acceptAnyVersion}} {
-		for _, lower := range []*record.Record{c.SignValue("list", 2), rivals[0]} {
+		for _, lower := range []*record.Record{c.SignValue("list", 2), conflicts[0]} {
 			err := writeWith(c, c.AddReader(proof), options, lower)
 			require.ErrorIs(t, err, lookup.ErrSuperseded)
 			require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
 			require.Zero(t, static.CountHolders(members, lower))
 		}
 	}
-	require.NoError(t, c.Write(c.AddReader(proof), rivals[1]))
+	require.NoError(t, c.Write(c.AddReader(proof), conflicts[1]))
 }
 
 func TestPromiseInALaterEraOrdersFailedPuts(t *testing.T) {

@@ -157,7 +157,7 @@ func (q *putQueue) failLast(err error) {
 // finishWrite passes the result of the running write to its puts. After a failure the earlier puts do not start again,
 // because they would then replace the later one.
 func (q *putQueue) finishWrite(err error) {
-	if q.reviewCertificate(err) {
+	if q.handleOutdatedCertificate(err) {
 		return
 	}
 	w := q.running

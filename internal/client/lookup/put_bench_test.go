@@ -28,8 +28,8 @@ func BenchmarkPut(b *testing.B) {
 		// Each commit takes between half of commitTime and twice that, and each value between half of valueSize and 1.5 times that.
 		commitTime           time.Duration
 		valueSize, deadCount int
-		// isStranger says that the client has not read from the group, and so knows no round-trip times.
-		isStranger bool
+		// isNewClient says that the client has not read from the group, and so knows no round-trip times.
+		isNewClient bool
 	}{
 		{"presence", 4 * time.Millisecond, 650, 0, false},
 		{"stranger", 4 * time.Millisecond, 650, 0, true},
@@ -44,7 +44,7 @@ func BenchmarkPut(b *testing.B) {
 				m := newModelCluster(b, s, testseed.Get(b, 0)*benchmarkGroupCount+index)
 				members := m.addModelMembers()
 				proof := m.StartGroup("*", 1, members)
-				m.settle(members)
+				m.warmUpGroups(members)
 				for _, slot := range m.Random().Perm(len(members))[:test.deadCount] {
 					members[slot].Kill()
 				}
@@ -58,7 +58,7 @@ func BenchmarkPut(b *testing.B) {
 					client := m.AddReader(proof)
 					m.connect(client, false)
 					draft := record.Record{Name: fmt.Sprint("put", index), Value: make([]byte, test.valueSize/2+m.Random().IntN(test.valueSize))}
-					if !test.isStranger {
+					if !test.isNewClient {
 						m.Get(client, record.DeriveKey(m.Owner.ID(), draft.Name))
 						m.RunFor(6 * time.Second)
 					}

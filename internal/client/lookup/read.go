@@ -79,8 +79,8 @@ type read struct {
 	startedAt time.Duration
 
 	held quorum.Candidates
-	// premature is a verified record of a later era than that of the target so far, or nil.
-	premature *record.Record
+	// laterEraRecord is a verified record of a later era than that of the target so far, or nil.
+	laterEraRecord *record.Record
 	// check is the latest query about an expiry time, or nil.
 	check *clockQuery
 	// bypassesAggregators is that of GetOptions.
@@ -141,7 +141,7 @@ func (r *read) startAfter(delay time.Duration) {
 			call.OnHint = r.hot.AddHint
 		}
 		if r.bypassesAggregators || !c.aggregation.IsHot(call.Key) {
-			r.askMembers()
+			r.queryMembers()
 			return
 		}
 		r.state = readAggregating
@@ -149,14 +149,14 @@ func (r *read) startAfter(delay time.Duration) {
 	}))
 }
 
-func (r *read) askMembers() {
+func (r *read) queryMembers() {
 	r.state = readQueued
 	r.call.StartRead()
 }
 
 func (r *read) AcceptRoute(target *routing.Route) {
-	if r.premature != nil && r.premature.Era() <= target.Config.Era {
-		r.held.Add(r.premature)
+	if r.laterEraRecord != nil && r.laterEraRecord.Era() <= target.Config.Era {
+		r.held.Add(r.laterEraRecord)
 	}
 }
 
@@ -174,7 +174,7 @@ func (r *read) AddRecord(from identity.ID, attachment *record.Record) {
 		return
 	}
 	r.call.Trace.Emit(tracing.Record, from, "sequence %d, %d bytes", attachment.Sequence, len(attachment.Value))
-	r.premature = attachment
+	r.laterEraRecord = attachment
 	if r.call.GetTarget() != nil {
 		r.AcceptRoute(r.call.GetTarget().Route)
 	}

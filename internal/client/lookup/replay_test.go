@@ -122,7 +122,7 @@ func TestOnlyOneOfTwoDevicesSavesEqualConditionalRecordsAcrossHandoffs(t *testin
 		c := static.New(t)
 		members, signed := c.AddMembers(4), c.SignValue("counter", 1)
 		proof := c.StartGroup("*", 1, members)
-		winner, loser := c.AddReader(proof), c.AddReader(proof)
+		prevailing, superseded := c.AddReader(proof), c.AddReader(proof)
 		// The first member receives only the fence of loser, and the others only that of winner.
 		fences := map[*static.Peer]*record.Record{}
 		for index, p := range members {
@@ -131,12 +131,12 @@ func TestOnlyOneOfTwoDevicesSavesEqualConditionalRecordsAcrossHandoffs(t *testin
 				if write, isWrite := request.Message.(*message.Write); isWrite && write.IsForwarded() || fence == nil {
 					return isWrite
 				}
-				device := loser
-				if request.From == winner.Endpoint.Self() {
-					device = winner
+				device := superseded
+				if request.From == prevailing.Endpoint.Self() {
+					device = prevailing
 				}
 				fences[device] = fence
-				return (index == 0) != (device == loser)
+				return (index == 0) != (device == superseded)
 			}
 		}
 		results := map[*static.Peer]error{}
@@ -145,11 +145,11 @@ func TestOnlyOneOfTwoDevicesSavesEqualConditionalRecordsAcrossHandoffs(t *testin
 			options.Timeout = timeout
 			device.Client.Write([]*record.Record{signed}, options, func(err error) { results[device] = err })
 		}
-		startWrite(winner, time.Minute)
-		startWrite(loser, 5*time.Second)
+		startWrite(prevailing, time.Minute)
+		startWrite(superseded, 5*time.Second)
 		c.RunFor(6 * time.Second)
-		require.NotErrorIs(t, results[loser], lookup.ErrOutcomeUnknown)
-		winner.Suspend()
+		require.NotErrorIs(t, results[superseded], lookup.ErrOutcomeUnknown)
+		prevailing.Suspend()
 		handOff := func(epoch uint64, copied ...*record.Record) {
 			static.RemoveMemberships(proof, members)
 			members = c.AddMembers(4)
@@ -157,18 +157,18 @@ func TestOnlyOneOfTwoDevicesSavesEqualConditionalRecordsAcrossHandoffs(t *testin
 				c.StoreRecord(r, members)
 			}
 			proof = c.StartGroup("*", epoch, members)
-			winner.Router.Add(proof)
-			loser.Router.Add(proof)
+			prevailing.Router.Add(proof)
+			superseded.Router.Add(proof)
 		}
-		handOff(2, fences[loser])
-		startWrite(loser, time.Minute)
+		handOff(2, fences[superseded])
+		startWrite(superseded, time.Minute)
 		c.RunFor(5 * time.Second)
-		require.NoError(t, results[loser])
+		require.NoError(t, results[superseded])
 		if handoffCount == 2 {
-			handOff(3, fences[winner], signed)
+			handOff(3, fences[prevailing], signed)
 		}
-		winner.Resume()
+		prevailing.Resume()
 		require.True(t, c.RunUntil(time.Minute, func() bool { return len(results) == 2 }))
-		require.ErrorIs(t, results[winner], lookup.ErrOutcomeUnknown, "%d handoffs", handoffCount)
+		require.ErrorIs(t, results[prevailing], lookup.ErrOutcomeUnknown, "%d handoffs", handoffCount)
 	}
 }

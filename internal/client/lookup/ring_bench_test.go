@@ -63,7 +63,7 @@ func startModelRing(m *modelCluster, depth uint8, recordCount int) *modelRing {
 			}
 		}
 	}
-	m.settle(active...)
+	m.warmUpGroups(active...)
 	return r
 }
 

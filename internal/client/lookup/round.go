@@ -44,8 +44,8 @@ type round struct {
 	onDone   func(roundResult)
 
 	solver solver
-	// rival is the highest verified one that a member has attached, and base the highest record below a fence.
-	rival, base *record.Record
+	// conflicting is the highest verified one that a member has attached, and base the highest record below a fence.
+	conflicting, base *record.Record
 	// contested is set, in the contestedRound of the call, to the tally in which a quorum holds nothing above rival.
 	contested      *collection.Tally
 	contestedRound int
@@ -60,8 +60,8 @@ type roundResult struct {
 	index int
 	// config has accepted the write, or is that of errEarlierEra.
 	config *ring.Config
-	// rival is set with errContested. For a single entry, a quorum holds no higher rival.
-	rival *record.Record
+	// conflicting is set with errContested. For a single entry, a quorum holds no higher conflicting write.
+	conflicting *record.Record
 	// base is nil unless a fence was accepted above a newer record than message.WriteTerms.Base.
 	base *record.Record
 	// isLatest says that a quorum holds the records themselves, and knows of no higher write.
@@ -141,18 +141,18 @@ func (r *round) AddRecord(_ identity.ID, attached *record.Record) {
 		return
 	}
 	index := r.write.FindContested(attached)
-	isRival := index >= 0 && attached.Version().Compare(getVersion(r.rival)) > 0
+	isConflicting := index >= 0 && attached.Version().Compare(getVersion(r.conflicting)) > 0
 	isBase := r.write.IsNewerBase(attached) && attached.Version().Compare(getVersion(r.base)) > 0
-	if !isRival && !isBase || record.VerifyAll([]*record.Record{attached}, r.client.network.ID) != nil {
+	if !isConflicting && !isBase || record.VerifyAll([]*record.Record{attached}, r.client.network.ID) != nil {
 		return
 	}
 	if isBase {
 		r.base = attached
 	}
-	if isRival && len(r.write.Records) > 1 {
-		r.finish(roundResult{err: errContested, index: index, rival: attached})
-	} else if isRival {
-		r.rival = attached
+	if isConflicting && len(r.write.Records) > 1 {
+		r.finish(roundResult{err: errContested, index: index, conflicting: attached})
+	} else if isConflicting {
+		r.conflicting = attached
 	}
 }
 
@@ -165,14 +165,14 @@ func (r *round) listAccepting(t *collection.Tally) ring.Slots {
 
 // listExplained returns the members that have acknowledged the only entry, and hold nothing above it and rival.
 func (r *round) listExplained(t *collection.Tally) ring.Slots {
-	own, rival := r.write.Records[0].Version(), r.rival.Version()
+	own, conflicting := r.write.Records[0].Version(), r.conflicting.Version()
 	return t.ListAcknowledging(func(vote *message.Vote) bool {
-		return vote.Version.Compare(own) <= 0 || vote.Version.Compare(rival) <= 0
+		return vote.Version.Compare(own) <= 0 || vote.Version.Compare(conflicting) <= 0
 	})
 }
 
 func (r *round) ListUseful(t *collection.Tally) ring.Slots {
-	if r.rival != nil && r.contested == nil {
+	if r.conflicting != nil && r.contested == nil {
 		return r.listExplained(t)
 	}
 	return r.listAccepting(t)
@@ -206,7 +206,7 @@ func (r *round) Evaluate() bool {
 	case r.hasExpired():
 		r.finish(roundResult{err: newLifetimeError(r.write.Records[0])})
 	default:
-		r.reviewWork()
+		r.advanceWork()
 	}
 	return false
 }
@@ -256,13 +256,13 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 
 // finishIfContested gives the other members one more round to form a quorum, if they are enough for one.
 func (r *round) finishIfContested(t *collection.Tally) bool {
-	if r.rival != nil && r.contested == nil && t.IsDecisive(r.listExplained(t)) {
+	if r.conflicting != nil && r.contested == nil && t.IsDecisive(r.listExplained(t)) {
 		r.contested, r.contestedRound = t, r.call.GetRound()
 	}
 	isFinal := r.isRepeatable || t.IncludesHonestMember(t.ListContesting()) || r.call.GetRound() > r.contestedRound
 	if r.contested == t && isFinal {
 		r.call.Succeed(t)
-		r.onDone(roundResult{err: errContested, rival: r.rival})
+		r.onDone(roundResult{err: errContested, conflicting: r.conflicting})
 	}
 	return r.call.IsDone()
 }
@@ -278,13 +278,13 @@ func (result roundResult) explainError(own *record.Record, allowsNewer, isSent b
 	case allowsNewer && isSent:
 		return fmt.Errorf("%w: a conditional write of %q overlaps this write, and may have missed it", ErrUnavailable, own.Name)
 	}
-	return newSupersededError(own, result.rival)
+	return newSupersededError(own, result.conflicting)
 }
 
-func newSupersededError(own, rival *record.Record) error {
-	if rival.Kind == record.KindRevocation {
+func newSupersededError(own, conflicting *record.Record) error {
+	if conflicting.Kind == record.KindRevocation {
 		return errWriteRevoked
 	}
 	return fmt.Errorf("%w: record %q has sequence %d, and another write of that name, which may have failed, has %d",
-		ErrSuperseded, own.Name, own.Sequence, rival.Sequence)
+		ErrSuperseded, own.Name, own.Sequence, conflicting.Sequence)
 }

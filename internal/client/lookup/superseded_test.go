@@ -57,9 +57,9 @@ func TestTwoRecordsWithOneSequenceAreNeverBothSaved(t *testing.T) {
 	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof)}
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 5 * time.Millisecond {
 		name := fmt.Sprint(delay)
-		rivals, saved := []*record.Record{c.SignValue(name, 7), c.Sign(record.Record{Name: name, Sequence: 7})}, map[int]bool{}
+		conflicts, saved := []*record.Record{c.SignValue(name, 7), c.Sign(record.Record{Name: name, Sequence: 7})}, map[int]bool{}
 		for range 2 {
-			for index, r := range rivals {
+			for index, r := range conflicts {
 				// Repair spreads whatever is sent.
 				options := lookup.WriteOptions{OnAttempt: func(sent *record.Record) {
 					c.After(time.Second, func() { c.StoreRecord(sent, members) })
@@ -84,11 +84,11 @@ func TestRivalOfASavedRecordIsNotSentAndBlocksNoOtherRecord(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(4)
 	writer := c.AddReader(c.StartGroup("*", 1, members))
-	rivals, other := []*record.Record{c.SignValue("pointer", 7), c.Sign(record.Record{Name: "pointer", Sequence: 7})}, c.SignValue("other", 1)
-	slices.SortFunc(rivals, compareVersions)
-	require.NoError(t, c.Write(writer, rivals[0]))
-	require.ErrorIs(t, c.Write(writer, rivals[1], other), lookup.ErrSuperseded)
-	require.Zero(t, static.CountHolders(members, rivals[1]))
+	conflicts, other := []*record.Record{c.SignValue("pointer", 7), c.Sign(record.Record{Name: "pointer", Sequence: 7})}, c.SignValue("other", 1)
+	slices.SortFunc(conflicts, compareVersions)
+	require.NoError(t, c.Write(writer, conflicts[0]))
+	require.ErrorIs(t, c.Write(writer, conflicts[1], other), lookup.ErrSuperseded)
+	require.Zero(t, static.CountHolders(members, conflicts[1]))
 	c.RequireRecord(c.AddReader(writer.Router.Find(other.Key())), other)
-	c.RequireRecord(writer, rivals[0])
+	c.RequireRecord(writer, conflicts[0])
 }

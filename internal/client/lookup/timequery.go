@@ -21,10 +21,10 @@ type timeQueryPool struct {
 	client *Client
 
 	// waiters is sorted by serial.
-	waiters      []*timeWaiter
-	running      []*sharedTimeQuery
-	lastSerial   uint64
-	cancelReview env.Cancel
+	waiters     []*timeWaiter
+	running     []*sharedTimeQuery
+	lastSerial  uint64
+	cancelCheck env.Cancel
 }
 
 type timeWaiter struct {
@@ -118,9 +118,9 @@ func (p *timeQueryPool) startQueries() {
 			p.startQuery(p.waiters[index])
 		}
 	}
-	if p.cancelReview == nil && len(p.waiters) > 0 {
-		p.cancelReview = p.client.env.After(timeQueryStall/4, func() {
-			p.cancelReview = nil
+	if p.cancelCheck == nil && len(p.waiters) > 0 {
+		p.cancelCheck = p.client.env.After(timeQueryStall/4, func() {
+			p.cancelCheck = nil
 			p.startQueries()
 		})
 	}

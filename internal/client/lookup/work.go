@@ -55,9 +55,9 @@ func (q *workQueue) runSlice() {
 	r.client.env.After(0, func() { r.client.env.After(workSliceDelay, q.runSlice) })
 }
 
-// reviewWork runs one slice of the proof of work that a quorum needs, if any, and has the call
+// advanceWork runs one slice of the proof of work that a quorum needs, if any, and has the call
 // ask again once it is solved. The call goes on meanwhile.
-func (r *round) reviewWork() {
+func (r *round) advanceWork() {
 	s := &r.solver
 	if s.bits == 0 {
 		s.bits = r.findDemandedBits()

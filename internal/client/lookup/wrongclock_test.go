@@ -28,7 +28,7 @@ func TestMinorityOfWrongClocksDecidesNoExpiry(t *testing.T) {
 		for index, wrongCount := range []int{22, 31} {
 			saved := signExpiring(c, uint64(1+index), testLifetime)
 			c.StoreRecord(saved, members)
-			requireTimelyExpiry(c, saved, members[:wrongCount], proof)
+			requireExpiryInTime(c, saved, members[:wrongCount], proof)
 		}
 	})
 }

@@ -40,7 +40,7 @@ import (
 const (
 	// DefaultUploadLimit is in bytes per second, twice the peak of 600,000 peers.
 	DefaultUploadLimit = 40_000_000
-	// maxTickInterval is the longest time between two reviews of the groups.
+	// maxTickInterval is the longest time between two checks of the groups.
 	maxTickInterval = time.Second
 	// censusesPerLease sets how often the registry is swept and counted.
 	censusesPerLease = 20
@@ -187,8 +187,8 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handleStatusRequest)
 	rpc.Handle(mux, s.handleSampleRequest)
 	rpc.Handle(mux, s.handleSharedProof)
-	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.reviewGroups)
-	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.reviewRegistry)
+	env.Repeat(e, min(maxTickInterval, network.Timing.Heartbeat/4), s.checkGroups)
+	env.Repeat(e, network.Timing.Lease/censusesPerLease, s.checkRegistry)
 	env.Repeat(e, network.Timing.Heartbeat/2, s.crawlRing)
 	env.Repeat(e, network.Timing.Heartbeat/healthTicksPerHeartbeat, s.startHealthProbes)
 	e.After(0, s.crawlRing)
@@ -200,28 +200,28 @@ func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
 	s.tunnel.Receive(from, datagram)
 }
 
-func (s *Supervisor) reviewGroups() {
-	s.reviewGenesis()
-	s.reviewRelearning()
+func (s *Supervisor) checkGroups() {
+	s.checkGenesis()
+	s.checkRelearning()
 	s.refreshSummaries()
 	if env.TryStartInterval(s.env, &s.polledAt, s.network.Timing.Heartbeat/pollsPerHeartbeat) {
 		s.pollRemotes()
 	}
-	s.reviewAssignments()
+	s.checkAssignments()
 	s.offerStore()
 	if !s.refill.isActive {
-		s.reviewResizes()
+		s.checkResizes()
 	}
-	s.reviewLists()
+	s.checkLists()
 	s.saveLeases()
 }
 
-func (s *Supervisor) reviewRegistry() {
+func (s *Supervisor) checkRegistry() {
 	s.registry.RemoveExpired(s.env.Now())
 	s.Transport.ForgetIdleLinks(s.network.Timing.Lease)
 	previous := s.registryCounts
 	s.takeCensus()
-	s.reviewRefill(previous)
+	s.checkRefill(previous)
 	s.postponeMerges(previous.Population)
 	s.store.Sync(func() {})
 }

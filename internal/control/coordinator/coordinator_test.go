@@ -192,7 +192,7 @@ func (c *testNetwork) enrollBehindNAT(relay *cluster.Peer) (identity.ID, *virtua
 
 func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 	c := startRing(t, 10)
-	stayingID, _ := c.enrollBehindNAT(c.Peers[0])
+	remainingID, _ := c.enrollBehindNAT(c.Peers[0])
 	crashedID, crashed := c.enrollBehindNAT(c.Peers[0])
 	movedID, moved := c.enrollBehindNAT(c.Peers[0])
 	crashed.Kill()
@@ -204,7 +204,7 @@ func TestListedPeersAnswerAtTheirRegisteredAddress(t *testing.T) {
 		}
 	})
 	c.RunFor(45 * time.Second)
-	assert.Positive(t, c.countListings(stayingID))
+	assert.Positive(t, c.countListings(remainingID))
 	assert.Zero(t, c.countListings(crashedID))
 	assert.Zero(t, c.countListings(movedID))
 }

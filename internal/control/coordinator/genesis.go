@@ -30,7 +30,7 @@ func (s *Supervisor) IsGenesisBlocked() bool {
 	return s.genesis.isAllowed && s.store.IsRestored()
 }
 
-func (s *Supervisor) reviewGenesis() {
+func (s *Supervisor) checkGenesis() {
 	now := s.env.Now()
 	if !s.genesis.isAllowed || s.IsGenesisBlocked() || s.genesis.isDrawing {
 		return

@@ -107,7 +107,7 @@ func suggestRepair(p *healthProbe) string {
 }
 
 func diagnoseIncompleteProbe(p *healthProbe) Diagnosis {
-	cause := fmt.Sprintf("%d of %d sampled members vote, and too many ranges are failing to ask all members.", p.readerCount, p.askedCount)
+	cause := fmt.Sprintf("%d of %d sampled members vote, and too many ranges are failing to ask all members.", p.readerCount, p.queriedCount)
 	return Diagnosis{HealthUnknown, cause, "Check the supervisor's connectivity, and look for a network-wide outage."}
 }
 

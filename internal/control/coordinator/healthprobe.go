@@ -31,10 +31,10 @@ type healthProber struct {
 // healthProbe counts the replies of the members of config.
 type healthProbe struct {
 	config *ring.Config
-	// slots is a random permutation, of which the first askedCount were asked.
-	slots                    []int
-	askedCount, answerCount  int
-	readerCount, writerCount int
+	// slots is a random permutation, of which the first queriedCount were queried.
+	slots                     []int
+	queriedCount, answerCount int
+	readerCount, writerCount  int
 	// partialCount is the number of members that give only partial votes.
 	partialCount                        int
 	newerCount, stalledCount, passCount int
@@ -55,9 +55,9 @@ func (p *healthProbe) addReply(reply *message.VoteProbeReply) {
 	increment(&p.passCount, reply.CanWrite && !reply.HasNewerConfig && !reply.IsStalled && !isMarginLow(p.config, int(reply.SuspectCount)))
 }
 
-func (p *healthProbe) isFull() bool { return p.askedCount == p.config.Size() }
+func (p *healthProbe) isFull() bool { return p.queriedCount == p.config.Size() }
 
-func (p *healthProbe) hasPassed() bool { return 4*p.passCount >= 3*p.askedCount }
+func (p *healthProbe) hasPassed() bool { return 4*p.passCount >= 3*p.queriedCount }
 
 func (p *healthProbe) lacksWriteQuorum() bool { return p.isFull() && p.writerCount < p.config.Quorum() }
 
@@ -98,10 +98,10 @@ func (s *Supervisor) startHealthProbes() {
 
 // extendProbe asks further members, until p has asked sampleSize.
 func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
-	slots := p.slots[p.askedCount:min(sampleSize, len(p.slots))]
+	slots := p.slots[p.queriedCount:min(sampleSize, len(p.slots))]
 	pendingCount := len(slots)
 	s.prober.callCount += pendingCount
-	p.askedCount += pendingCount
+	p.queriedCount += pendingCount
 	if p.isFull() {
 		s.prober.fullProbeCount++
 	}
@@ -129,7 +129,7 @@ func (s *Supervisor) extendProbe(g *group, p *healthProbe, sampleSize int) {
 
 func (s *Supervisor) advanceProbe(g *group, p *healthProbe) {
 	nextSize := p.config.Size()
-	if index := slices.Index(sampleSizes, p.askedCount) + 1; index < len(sampleSizes) && !g.health.needsFullProbe {
+	if index := slices.Index(sampleSizes, p.queriedCount) + 1; index < len(sampleSizes) && !g.health.needsFullProbe {
 		nextSize = min(nextSize, sampleSizes[index])
 	}
 	hasCapacity := s.prober.callCount+nextSize <= maxHealthCalls && (nextSize < p.config.Size() || s.prober.fullProbeCount < maxFullProbes)

@@ -14,7 +14,7 @@ func TestIgnoredOrderDelaysOtherSplitsByOneListInterval(t *testing.T) {
 	clock, s := startLargeRing(t, 1)
 	registryCounts := s.registryCounts
 	s.network.Timing.ResizeDelay = 0
-	reviewFor := func(duration time.Duration) {
+	runChecksFor := func(duration time.Duration) {
 		for deadline := clock.Now() + duration; clock.Now() < deadline && s.groups[1].order == ring.ResizeNone; clock.RunFor(time.Minute) {
 			// No peer runs, so the test keeps the census and the announcements current.
 			s.registryCounts = registryCounts
@@ -24,12 +24,12 @@ func TestIgnoredOrderDelaysOtherSplitsByOneListInterval(t *testing.T) {
 					g.recordUsage(slot, usage{recordCount: 70_000, byteCount: 20 << 20})
 				}
 			}
-			s.reviewResizes()
+			s.checkResizes()
 		}
 	}
-	reviewFor(s.network.Timing.ListInterval)
+	runChecksFor(s.network.Timing.ListInterval)
 	require.Equal(t, ring.ResizeNone, s.groups[1].order, "one split at a time")
-	reviewFor(3 * time.Minute)
+	runChecksFor(3 * time.Minute)
 	require.Equal(t, ring.ResizeSplit, s.groups[0].order)
 	require.Equal(t, ring.ResizeSplit, s.groups[1].pressure)
 	require.Equal(t, ring.ResizeSplit, s.groups[1].order, "order of the second group")

@@ -70,8 +70,8 @@ func (s *Supervisor) staggerLists() {
 	}
 }
 
-// reviewLists starts the builds that are due, the most overdue first.
-func (s *Supervisor) reviewLists() {
+// checkLists starts the builds that are due, the most overdue first.
+func (s *Supervisor) checkLists() {
 	s.adjustTaskRate()
 	if env.IsRecent(s.refill.sampleFailedAt, s.env.Now(), failedSampleBackoff) {
 		return
@@ -103,9 +103,9 @@ func isListUrgent(g *group) bool {
 	return isDepleted && g.config().ListNumber >= g.list.Number
 }
 
-// followRemoteList postpones the next list of g if its configuration next has used one of another supervisor. So a takeover
+// postponeAfterRemoteList postpones the next list of g if its configuration next has used one of another supervisor. So a takeover
 // keeps the schedule, and two signers together end no more terms than one.
-func (s *Supervisor) followRemoteList(g *group, next *ring.Config) {
+func (s *Supervisor) postponeAfterRemoteList(g *group, next *ring.Config) {
 	if !s.isAlone() && next.ListNumber > g.config().ListNumber && (g.list == nil || next.ListNumber > g.list.Number) {
 		g.list, g.candidates, g.shortSample = nil, nil, nil
 		g.nextListAt = s.env.Now() + env.AddJitter(s.env, s.network.Timing.ListInterval)

@@ -18,8 +18,8 @@ var (
 	ErrTooFewPeers  = errors.New("too few peers are registered")
 )
 
-// awaitsListAdvice explains why a group that has no list from this process may not request a recovery.
-const awaitsListAdvice = "a recovery may need a new candidate list, which the supervisor signs once the registry has refilled"
+// awaitsListHint explains why a group that has no list from this process may not request a recovery.
+const awaitsListHint = "a recovery may need a new candidate list, which the supervisor signs once the registry has refilled"
 
 // Recover gets the recovery that the stalled group at prefix requests ordered by its orderer, without the checks for a
 // partition. It needs promiseCount promises, or a majority if that is zero. onDone runs once, with
@@ -42,7 +42,7 @@ func (s *Supervisor) Recover(prefix keyspace.Prefix, promiseCount int, onDone fu
 		case request == nil:
 			err := ErrNotStalled
 			if g.list == nil {
-				err = fmt.Errorf("%w; %s", err, awaitsListAdvice)
+				err = fmt.Errorf("%w; %s", err, awaitsListHint)
 			}
 			fail(err)
 		case lacksSigners:

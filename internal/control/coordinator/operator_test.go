@@ -26,8 +26,8 @@ func (c *testNetwork) listFirstMembers() (members []*cluster.Peer) {
 	return members
 }
 
-// startSettledRing returns one healthy group of 8, which does not split, among 24 peers.
-func startSettledRing(t *testing.T) *testNetwork {
+// startStableRing returns one healthy group of 8, which does not split, among 24 peers.
+func startStableRing(t *testing.T) *testNetwork {
 	c := newCluster(t, 24, 0)
 	c.Parameters.Timing.ResizeDelay, c.Parameters.Timing.ListInterval = 24*time.Hour, time.Hour
 	c.AddPeers(24)
@@ -47,7 +47,7 @@ func (c *testNetwork) loseMembers(count int) {
 func TestRecoveryThatWaitsForTheDiskIsNotOrderedLater(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	c := startSettledRing(t)
+	c := startStableRing(t)
 	c.loseMembers(5)
 	c.RunFor(time.Minute)
 	c.SupervisorDisk.Capacity = 1

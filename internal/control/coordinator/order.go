@@ -51,7 +51,7 @@ func (s *Supervisor) chooseRecovery(request *ring.RecoveryRequest) (*ring.Succes
 		if err := s.readState(name, earlier); err != nil {
 			return nil, err
 		}
-		if request.IsRivalOf(earlier.BuildOrder()) && !request.HasPassed(earlier) {
+		if request.ConflictsWith(earlier.BuildOrder()) && !request.HasPassed(earlier) {
 			return earlier, nil
 		}
 	}
@@ -136,9 +136,9 @@ func (s *Supervisor) checkPlan(request *ring.RecoveryRequest, plan *ring.Success
 	case errors.Is(err, ErrNoOrderer):
 		return fmt.Errorf("%w; restart its missing members, or use \"pollen ring reset\"", err)
 	case orderers.IncludesArbiter() && plan != &request.Succession:
-		return fmt.Errorf("%w: it has a permit for %s", ErrRivalOrder, plan.Config.Ref)
-	case orderers.HasUnnamed && arbiter != nil && request.IsRivalOf(arbiter.config().Order):
-		return fmt.Errorf("%w: %s; restart the members of that one", ErrRivalOrder, arbiter.config().Order.Successor)
+		return fmt.Errorf("%w: it has a permit for %s", ErrConflictingOrder, plan.Config.Ref)
+	case orderers.HasUnnamed && arbiter != nil && request.ConflictsWith(arbiter.config().Order):
+		return fmt.Errorf("%w: %s; restart the members of that one", ErrConflictingOrder, arbiter.config().Order.Successor)
 	default:
 		return nil
 	}

@@ -69,12 +69,12 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 		return
 	}
 	members, slots := s.probeMembers(stalled), s.probeRing()
-	s.env.After(probeTimeout, func() { s.reviewRequest(g, members, slots) })
+	s.env.After(probeTimeout, func() { s.evaluateRequest(g, members, slots) })
 }
 
-// reviewRequest orders the pending request of g, unless the supervisor may be on the smaller side of a partition.
+// evaluateRequest orders the pending request of g, unless the supervisor may be on the smaller side of a partition.
 // The probes are those of g and of the whole ring.
-func (s *Supervisor) reviewRequest(g *group, members, slots *probe) {
+func (s *Supervisor) evaluateRequest(g *group, members, slots *probe) {
 	request := g.pendingRequest
 	g.pendingRequest = nil
 	if env.IsRecent(g.recoveryOrderedAt, s.env.Now(), probeTimeout) {

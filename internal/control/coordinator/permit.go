@@ -15,8 +15,8 @@ import (
 const permitRetryInterval = time.Second
 
 var (
-	// ErrRivalOrder means that the range may have a successor that the request does not replace.
-	ErrRivalOrder = errors.New("the arbiter has ordered another recovery of the range")
+	// ErrConflictingOrder means that the range may have a successor that the request does not replace.
+	ErrConflictingOrder = errors.New("the arbiter has ordered another recovery of the range")
 	// ErrArbiterUnavailable means that the next group, which orders the recoveries of the range, has not done so.
 	ErrArbiterUnavailable = errors.New("the arbiter has not ordered the recovery")
 )
@@ -60,9 +60,9 @@ func (s *Supervisor) selectPermittedOrder(request *message.OrderRequest, replies
 			continue
 		}
 		switch proof, order := orderReply.Order, orderReply.Order.GetArbiterOrder(); {
-		case request.IsRivalOf(order):
+		case request.ConflictsWith(order):
 			if err == nil && proof.VerifyArbiter(s.network, request.Config.Prefix) == nil {
-				err = fmt.Errorf("%w: %s; restart the members of that one", ErrRivalOrder, order.Successor)
+				err = fmt.Errorf("%w: %s; restart the members of that one", ErrConflictingOrder, order.Successor)
 			}
 		case order.Satisfies(request.Permit) && proof.Verify(s.network, &request.Succession) == nil:
 			return proof, nil

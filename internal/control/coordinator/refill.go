@@ -68,7 +68,7 @@ func (s *Supervisor) noteFailedSample(failureCount int) {
 	}
 }
 
-func (s *Supervisor) reviewRefill(previous admission.RegistryCounts) {
+func (s *Supervisor) checkRefill(previous admission.RegistryCounts) {
 	if s.isCollapse(previous.Population, s.registryCounts.Population) {
 		s.startRefill("most leases ended")
 	}

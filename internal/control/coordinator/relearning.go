@@ -29,9 +29,9 @@ func (s *Supervisor) handleWriteLeaseRequest(request *rpc.Request, _ *message.Wr
 	request.Reply(new(s.grantWriteLease()))
 }
 
-// reviewRelearning ends the relearning after half a lease in which the supervisor has run and was reachable. A few
+// checkRelearning ends the relearning after half a lease in which the supervisor has run and was reachable. A few
 // peers do not show the latter: they may run beside it, behind the same firewall.
-func (s *Supervisor) reviewRelearning() {
+func (s *Supervisor) checkRelearning() {
 	r, now := s.relearning, s.env.Now()
 	if r == nil {
 		return

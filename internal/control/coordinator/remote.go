@@ -198,8 +198,8 @@ func (s *Supervisor) assignRange(prefix keyspace.Prefix, canSign bool) (a assign
 	return a
 }
 
-// reviewAssignments updates the assignment of each group.
-func (s *Supervisor) reviewAssignments() {
+// checkAssignments updates the assignment of each group.
+func (s *Supervisor) checkAssignments() {
 	canSign := s.canSign()
 	var current assignment
 	for index, g := range s.groups {

@@ -26,8 +26,8 @@ const (
 	// groupsPerOrder limits the open orders. After splits a peer is in many groups, and their
 	// simultaneous handoffs would fill its uplink.
 	groupsPerOrder = 32
-	// groupsPerOrderReview is the number of groups that add one tick to the time between two reviews.
-	groupsPerOrderReview = 512
+	// groupsPerOrderCheck is the number of groups that add one tick to the time between two checks.
+	groupsPerOrderCheck = 512
 	// minMergingGroups is the lowest limit for merges, which take three epochs and reduce the slots.
 	minMergingGroups = 8
 	// A census that finds minStormLoss fewer peers, and 1/stormLossDivisor of all, shows a storm.
@@ -40,9 +40,9 @@ const (
 	minSplitHeartbeats = 15
 )
 
-func (s *Supervisor) reviewResizes() {
+func (s *Supervisor) checkResizes() {
 	// A review takes tens of milliseconds in a large ring.
-	if env.IsRecent(s.ordersReviewedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderReview)*maxTickInterval) {
+	if env.IsRecent(s.ordersReviewedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderCheck)*maxTickInterval) {
 		return
 	}
 	s.ordersReviewedAt = s.env.Now()
@@ -123,7 +123,7 @@ func (s *Supervisor) updateOrder(g *group, isCommittedToMerge bool) {
 	case isCommittedToMerge:
 		g.order, g.orderedAt = ring.ResizeMerge, now
 	case g.order == ring.ResizeNone:
-	case g.order != g.pressure, g.order == ring.ResizeMerge && s.findMergePartner(g) == nil:
+	case g.order != g.pressure, g.order == ring.ResizeMerge && s.findMergeSibling(g) == nil:
 		g.order = ring.ResizeNone
 	case now-g.orderedAt > orderLifetimeLists*s.network.Timing.ListInterval:
 		g.order, g.pressureSince = ring.ResizeNone, now
@@ -141,8 +141,8 @@ func (s *Supervisor) isCommittedToMerge(g *group) bool {
 	return false
 }
 
-// findMergePartner returns the sibling of g if the two can merge and it is under pressure to.
-func (s *Supervisor) findMergePartner(g *group) *group {
+// findMergeSibling returns the sibling of g if the two can merge and it is under pressure to.
+func (s *Supervisor) findMergeSibling(g *group) *group {
 	sibling := s.groups.find(g.prefix().Sibling())
 	if sibling == nil || sibling.pressure != ring.ResizeMerge || sibling.config().Era != g.config().Era ||
 		!slices.Equal(sibling.config().SplitEpochs, g.config().SplitEpochs) {
@@ -163,7 +163,7 @@ func (s *Supervisor) issueOrder(g *group, countPeerSlots func() map[identity.ID]
 	}
 	ordered := table{g}
 	if g.pressure == ring.ResizeMerge {
-		ordered = append(ordered, s.findMergePartner(g))
+		ordered = append(ordered, s.findMergeSibling(g))
 	}
 	isUnready := func(g *group) bool {
 		return g == nil || s.env.Now()-g.pressureSince < s.network.Timing.ResizeDelay || s.isSilent(g)

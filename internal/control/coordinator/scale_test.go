@@ -39,7 +39,7 @@ func startLargeRing(t *testing.T, depth uint8) (*virtual.Network, *Supervisor) {
 		}
 		s.storeProof(&ring.Proof{Base: config})
 	}
-	s.reviewRegistry()
+	s.checkRegistry()
 	return clock, s
 }
 
@@ -103,7 +103,7 @@ func TestMostOverdueListsAreBuiltFirstAndFewAtATime(t *testing.T) {
 	for index, g := range s.groups {
 		g.nextListAt = s.env.Now() - time.Duration(index)
 	}
-	s.reviewLists()
+	s.checkLists()
 	require.True(t, s.groups[len(s.groups)-1].isBuilding)
 	require.False(t, s.groups[len(s.groups)/2].isBuilding)
 }

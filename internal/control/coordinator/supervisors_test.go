@@ -62,10 +62,10 @@ func (n supervisedNetwork) rankSigners() (indexes []int) {
 
 func (n supervisedNetwork) getConfig() *ring.Config { return n.WaitUntilHealthy(20 * time.Minute)[0] }
 
-// replaceMembers replaces four members by new peers in each of waveCount waves. Nine waves exhaust a list, and leave none of the
+// replaceMembers replaces four members by new peers in each of batchCount batches. Nine batches exhaust a list, and leave none of the
 // first peers. All writes must succeed, and each new peer must register within 30 s.
-func (n supervisedNetwork) replaceMembers(waveCount int) {
-	for range waveCount {
+func (n supervisedNetwork) replaceMembers(batchCount int) {
+	for range batchCount {
 		n.StopPeers(n.ListMembers(n.getConfig())[:4])
 		n.AddPeers(4)
 		n.WaitUntil(30*time.Second, func() bool {

@@ -92,8 +92,8 @@ func (s *Supervisor) planSupply(purpose message.SamplePurpose) (plan supply) {
 	}
 	var suppliedWeight, ownWeight, expectedOwnWeight float64
 	for rank, shard := range slices.Sorted(maps.Keys(isKnown)) {
-		suppliers, fullest := listSuppliers(reports, shard)
-		counts := fullest
+		suppliers, largestCount := listSuppliers(reports, shard)
+		counts := largestCount
 		if len(suppliers) > 0 {
 			supplier := self
 			if !slices.Contains(suppliers, self) {
@@ -104,7 +104,7 @@ func (s *Supervisor) planSupply(purpose message.SamplePurpose) (plan supply) {
 		}
 		plan.counts.Add(counts)
 		if shard.Has(self) {
-			ownWeight, expectedOwnWeight = ownWeight+reports[self].find(shard).Weight, expectedOwnWeight+fullest.Weight
+			ownWeight, expectedOwnWeight = ownWeight+reports[self].find(shard).Weight, expectedOwnWeight+largestCount.Weight
 		}
 	}
 	plan.isSufficient = computeCoverage(reports, s.network.GetShardSize()) >= minCoverage && suppliedWeight >= minWeightCoverage*plan.counts.Weight
@@ -114,22 +114,22 @@ func (s *Supervisor) planSupply(purpose message.SamplePurpose) (plan supply) {
 
 // listSuppliers returns the indexes of the supervisors that may sample shard, and its counts in the fullest registry. That is
 // a usable one, if the shard has any.
-func listSuppliers(reports []registryReport, shard ring.Shard) (suppliers []int, fullest admission.PeerCounts) {
+func listSuppliers(reports []registryReport, shard ring.Shard) (suppliers []int, largestCount admission.PeerCounts) {
 	hasUsable := false
 	for index, report := range reports {
 		hasUsable = hasUsable || shard.Has(index) && report.isUsable
 	}
 	for index, report := range reports {
-		if counts := report.find(shard); shard.Has(index) && (report.isUsable || !hasUsable) && counts.Weight >= fullest.Weight {
-			fullest = counts
+		if counts := report.find(shard); shard.Has(index) && (report.isUsable || !hasUsable) && counts.Weight >= largestCount.Weight {
+			largestCount = counts
 		}
 	}
 	for index, report := range reports {
-		if shard.Has(index) && report.isUsable && report.find(shard).Weight >= minSupplierWeight*fullest.Weight {
+		if shard.Has(index) && report.isUsable && report.find(shard).Weight >= minSupplierWeight*largestCount.Weight {
 			suppliers = append(suppliers, index)
 		}
 	}
-	return suppliers, fullest
+	return suppliers, largestCount
 }
 
 // refreshLocalCounts counts a small registry again. The counts of a large one are as old as its last census.

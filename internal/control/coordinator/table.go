@@ -109,7 +109,7 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 	g = s.groups.find(config.Prefix)
 	if g != nil {
 		g.forgetReplacedMembers(config)
-		s.followRemoteList(g, config)
+		s.postponeAfterRemoteList(g, config)
 	} else {
 		overlapping, start := s.groups.findOverlapping(config.Prefix)
 		g, displaced = &group{createdAt: s.env.Now()}, slices.Clone(overlapping)

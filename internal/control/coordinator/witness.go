@@ -57,7 +57,7 @@ func (s *Supervisor) confirmByMembers(sender identity.ID, config, certified *rin
 	}
 	s.listHolders(witnesses, hash, func(holders ring.Slots) { finish(holders.Count() > witnesses.FaultLimit()) })
 	for _, predecessor := range known {
-		s.checkDissent(predecessor, config, func(isContested bool) { finish(!isContested) })
+		s.checkDisagreement(predecessor, config, func(isContested bool) { finish(!isContested) })
 	}
 }
 
@@ -69,9 +69,9 @@ func (s *Supervisor) listHolders(group *ring.Config, hash ring.Hash, onDone func
 	}, onDone)
 }
 
-// checkDissent reports whether more than FaultLimit members of known vote on the range of config without
+// checkDisagreement reports whether more than FaultLimit members of known vote on the range of config without
 // holding its proof, and are at least as many as those that hold it.
-func (s *Supervisor) checkDissent(known, config *ring.Config, onDone func(isContested bool)) {
+func (s *Supervisor) checkDisagreement(known, config *ring.Config, onDone func(isContested bool)) {
 	shared := config.Ref
 	if known.Prefix.Length > shared.Prefix.Length {
 		shared.Prefix = known.Prefix
@@ -81,8 +81,8 @@ func (s *Supervisor) checkDissent(known, config *ring.Config, onDone func(isCont
 		return isProbeReply && probeReply.CanRead
 	}, func(voters ring.Slots) {
 		s.listHolders(known, config.Hash(), func(holders ring.Slots) {
-			dissentCount := (voters &^ holders).Count()
-			onDone(dissentCount > known.FaultLimit() && dissentCount >= holders.Count())
+			disagreeingCount := (voters &^ holders).Count()
+			onDone(disagreeingCount > known.FaultLimit() && disagreeingCount >= holders.Count())
 		})
 	})
 }

@@ -27,7 +27,7 @@ func TestFullGroupWithMembersBehindNATIsResetLongAfterItsSeal(t *testing.T) {
 			func(timing *ring.Timing) { timing.ListInterval = 2 * time.Minute },
 		},
 	})
-	c.AddHiddenPeers(56, true)
+	c.AddPeersBehindNAT(56, true)
 	isFull := func(configs []*ring.Config) bool { return configs[0].Size() == ring.MaxGroupSize }
 	old := c.WaitUntilHealthy(time.Hour, isFull)[0]
 	require.Less(t, old.Reachable().Count(), old.Quorum())
@@ -109,15 +109,15 @@ func TestColludersThatNameAFalseSuccessorOnlyLoseTheirCount(t *testing.T) {
 func TestColludersThatOmitThePredecessorOfASuccessorBlockNoReset(t *testing.T) {
 	c := startRing(t, 30, 0)
 	old := c.FindHealthyGroup(wholeRing)
-	hidden := *old
-	hidden.Origin, hidden.Epoch, hidden.Predecessors = ring.OriginChange, old.Epoch+1, []ring.Hash{old.Hash()}
-	precommits := c.SignAsMembers(old, ring.Claim{Kind: ring.ClaimPrecommit, Subject: hidden.Hash()})
-	proof := c.Supervisor.Proofs()[0].Extend(ring.Step{Config: &hidden, Certificate: cluster.BuildCertificate(precommits)})
+	behindNAT := *old
+	behindNAT.Origin, behindNAT.Epoch, behindNAT.Predecessors = ring.OriginChange, old.Epoch+1, []ring.Hash{old.Hash()}
+	precommits := c.SignAsMembers(old, ring.Claim{Kind: ring.ClaimPrecommit, Subject: behindNAT.Hash()})
+	proof := c.Supervisor.Proofs()[0].Extend(ring.Step{Config: &behindNAT, Certificate: cluster.BuildCertificate(precommits)})
 	c.WrapTransport = func(_ *cluster.Peer, transport rpc.Transport) rpc.Transport {
 		return lyingTransport{transport, func(request, reply message.Message) message.Message {
 			switch request.(type) {
 			case *message.Seal:
-				return &message.SealReply{IsSealed: true, Successors: []message.Tag{message.NewTag(hidden.Hash())}}
+				return &message.SealReply{IsSealed: true, Successors: []message.Tag{message.NewTag(behindNAT.Hash())}}
 			case *message.Describe:
 				return message.DescribeProof(proof)
 			}

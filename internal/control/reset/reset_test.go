@@ -199,17 +199,17 @@ func TestOnlyTheLoaderKeyLoadsOpensAndStartsAGroup(t *testing.T) {
 	key, network := identity.NewKey(identity.Seed{9}), *c.Parameters
 	network.Resets = l.Resets
 	host := c.AddHost("stranger", c.MakeAddress(30000))
-	stranger := *l
-	stranger.Driver = reset.NewDriver(
+	unknownPeer := *l
+	unknownPeer.Driver = reset.NewDriver(
 		host,
 		c.StartNode(host, node.Options{Key: key, Network: &network}).Transport,
 		&network,
 		key,
 	)
-	require.Zero(t, stranger.Seal())
-	require.False(t, stranger.TryLoad(l.Records[:1]))
-	require.ErrorIs(t, stranger.TryStart(l.First.Config()), reset.ErrRefused)
-	stranger.Driver.Open(l.First.Config())
+	require.Zero(t, unknownPeer.Seal())
+	require.False(t, unknownPeer.TryLoad(l.Records[:1]))
+	require.ErrorIs(t, unknownPeer.TryStart(l.First.Config()), reset.ErrRefused)
+	unknownPeer.Driver.Open(l.First.Config())
 	c.RunFor(time.Minute)
 	require.True(t, l.FindRoute().IsLoading())
 	require.True(t, l.TryLoad(l.Records[:1]))

@@ -102,8 +102,8 @@ func (s *search) findCandidate(tag message.Tag) *candidate {
 	return nil
 }
 
-// narrowToRange returns the part of the range that the overlapping config holds.
-func (s *search) narrowToRange(config *ring.Config) keyspace.Prefix {
+// restrictToRange returns the part of the range that the overlapping config holds.
+func (s *search) restrictToRange(config *ring.Config) keyspace.Prefix {
 	if s.prefix.Covers(config.Prefix) {
 		return config.Prefix
 	}
@@ -120,7 +120,7 @@ func (s *search) isReplaced(c *candidate) bool {
 			taken = append(taken, other.Config.Prefix)
 		}
 	}
-	return s.narrowToRange(c.Config).IsCoveredBy(taken)
+	return s.restrictToRange(c.Config).IsCoveredBy(taken)
 }
 
 // pollNext polls the newest candidate that is left, whose activation may spare the older ones.

@@ -244,12 +244,12 @@ func (falseCounter) NoteResetCount(ring.Contact, int) {}
 
 func TestFalseResetCountBlocksNothingAndCostsOneRequestPerHeartbeat(t *testing.T) {
 	c := startRing(t, groupSize, 0)
-	liar, requestCount := c.StartNode(
+	faultyPeer, requestCount := c.StartNode(
 		c.AddHost("liar", c.MakeAddress(30000)),
 		node.Options{Key: identity.NewKey(identity.Seed{9})},
 	), 0
-	liar.Transport.SetResetCounter(falseCounter{})
-	liar.Transport.SetHandler(func(request *rpc.Request) {
+	faultyPeer.Transport.SetResetCounter(falseCounter{})
+	faultyPeer.Transport.SetHandler(func(request *rpc.Request) {
 		requestCount++
 		request.Reply(
 			&message.NetworkRevision{
@@ -259,7 +259,7 @@ func TestFalseResetCountBlocksNothingAndCostsOneRequestPerHeartbeat(t *testing.T
 		)
 	})
 	for range 100 {
-		liar.Transport.Call(
+		faultyPeer.Transport.Call(
 			c.Peers[0].Status().Contact,
 			&message.VoteProbe{},
 			rpc.CallOptions{Timeout: time.Second},

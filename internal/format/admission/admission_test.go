@@ -149,13 +149,13 @@ func TestPuzzleIsBoundToPeerAddressAndTime(t *testing.T) {
 	}
 	puzzle := gate.IssuePuzzle(contact.ID, source, now)
 	require.EqualValues(t, 100*MinWork, puzzle.Work)
-	nonce, easier := solvePuzzle(t, puzzle), *puzzle
-	easier.Work = MinWork
+	nonce, lowDifficulty := solvePuzzle(t, puzzle), *puzzle
+	lowDifficulty.Work = MinWork
 	for _, err := range []error{
 		gate.Admit(f.makeContact(0), source, puzzle, nonce, now),
 		gate.Admit(contact, netip.MustParseAddrPort("192.0.2.2:1"), puzzle, nonce, now),
 		gate.Admit(contact, source, puzzle, nonce+1, now),
-		gate.Admit(contact, source, &easier, nonce, now),
+		gate.Admit(contact, source, &lowDifficulty, nonce, now),
 		gate.Admit(contact, source, puzzle, nonce, now+PuzzleLifetime+1),
 		NewGate(f.Registry, f.random).Admit(contact, source, puzzle, nonce, now),
 	} {

@@ -11,8 +11,8 @@ func (p Prefix) Compare(other Prefix) int {
 }
 
 // Partition returns, in key order, the fewest parts of whole of which none crosses a border of one of borders.
-func Partition(whole Prefix, borders []Prefix) []Prefix {
-	inner := slices.DeleteFunc(slices.Clone(borders), func(p Prefix) bool { return p == whole || !whole.Covers(p) })
+func Partition(whole Prefix, boundaries []Prefix) []Prefix {
+	inner := slices.DeleteFunc(slices.Clone(boundaries), func(p Prefix) bool { return p == whole || !whole.Covers(p) })
 	if len(inner) == 0 {
 		return []Prefix{whole}
 	}

@@ -28,10 +28,10 @@ func TestUnionJoinsSiblingsAndDropsCoveredPrefixes(t *testing.T) {
 }
 
 func TestPartitionCutsAtInnerBordersOnly(t *testing.T) {
-	for borders, expected := range map[string]string{
+	for boundaries, expected := range map[string]string{
 		"": "[0*]", "* 0 1 10": "[0*]", "010": "[00* 010* 011*]", "00 001 01": "[000* 001* 01*]",
 	} {
-		parts := keyspace.Partition(parsePrefixes(t, "0")[0], parsePrefixes(t, borders))
-		require.Equal(t, expected, fmt.Sprint(parts), borders)
+		parts := keyspace.Partition(parsePrefixes(t, "0")[0], parsePrefixes(t, boundaries))
+		require.Equal(t, expected, fmt.Sprint(parts), boundaries)
 	}
 }

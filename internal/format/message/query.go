@@ -205,22 +205,22 @@ func (m *Write) Digest() ring.Hash {
 
 // FindContested returns the index of the record or promise that rival contests, or -1. rival is what a member
 // attaches to StandingContested, and need not be verified yet.
-func (m *Write) FindContested(rival *record.Record) int {
-	key, version := rival.NameKey(), rival.Version()
+func (m *Write) FindContested(conflicting *record.Record) int {
+	key, version := conflicting.NameKey(), conflicting.Version()
 	return slices.IndexFunc(m.Records, func(own *record.Record) bool {
 		switch {
-		case own.IsFinal() || own.Owner != rival.Owner || own.NameKey() != key:
+		case own.IsFinal() || own.Owner != conflicting.Owner || own.NameKey() != key:
 			return false
 		case own.Role == record.RoleFence:
-			isHigher := rival.Role != record.RolePromise && rival.Sequence >= own.Sequence
-			return (isHigher || m.Yields && version.Compare(m.Seen) > 0) && rival.Signature != own.Signature
-		case rival.Role == record.RoleFence && version == own.Version() && m.FenceProof != identity.Signature{}:
-			return rival.Signature != m.FenceProof
+			isHigher := conflicting.Role != record.RolePromise && conflicting.Sequence >= own.Sequence
+			return (isHigher || m.Yields && version.Compare(m.Seen) > 0) && conflicting.Signature != own.Signature
+		case conflicting.Role == record.RoleFence && version == own.Version() && m.FenceProof != identity.Signature{}:
+			return conflicting.Signature != m.FenceProof
 		case m.AllowsNewer:
-			return rival.Role == record.RoleFence && version.Compare(own.Version()) > 0 ||
+			return conflicting.Role == record.RoleFence && version.Compare(own.Version()) > 0 ||
 				own.Role == record.RolePromise && version.IsRevocation()
 		}
-		return rival.Sequence >= own.Sequence && version != own.Version()
+		return conflicting.Sequence >= own.Sequence && version != own.Version()
 	})
 }
 

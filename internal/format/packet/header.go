@@ -127,9 +127,9 @@ func ParseHeader(datagram []byte) (h Header, isValid bool) {
 		return Header{}, false
 	}
 	h.Form = Form(datagram[0])
-	isBare := h.Form == FormReset || h.Form == FormDiscover || h.Form.IsIdentity()
+	isHeaderOnly := h.Form == FormReset || h.Form == FormDiscover || h.Form.IsIdentity()
 	plaintextSize := len(datagram) - h.Form.GetOverhead()
-	isValid = h.Form.IsSealed() && plaintextSize > 0 || isBare && plaintextSize == 0
+	isValid = h.Form.IsSealed() && plaintextSize > 0 || isHeaderOnly && plaintextSize == 0
 	if !isValid {
 		return Header{}, false
 	}

@@ -24,14 +24,14 @@ func TestKnownBugStolenKeyDecryptsRecordedDatagrams(t *testing.T) {
 
 // A direct vote has no other authentication, so the thief of a lookup key can answer for a whole quorum.
 func TestKnownBugStolenKeyImpersonatesAnyPeerToItsOwner(t *testing.T) {
-	victimKeys, thiefKeys := deriveKeys(t, receiverKey, senderKey), deriveKeys(t, receiverKey, senderKey)
-	thiefKeys.send = thiefKeys.receive
-	_, err := Open(victimKeys, NewSealer(receiverKey).Seal(thiefKeys, &Header{Form: FormResponse}, []byte("vote")))
+	targetKeys, attackerKeys := deriveKeys(t, receiverKey, senderKey), deriveKeys(t, receiverKey, senderKey)
+	attackerKeys.send = attackerKeys.receive
+	_, err := Open(targetKeys, NewSealer(receiverKey).Seal(attackerKeys, &Header{Form: FormResponse}, []byte("vote")))
 	knownbug.ExpectFailure(t, "the forged reply is authentic", func(t require.TestingT) {
 		require.Error(t, err, "the forged reply is authentic")
 	}, func() {
 		thirdKeys := deriveKeys(t, identity.NewKey(identity.Seed{9}), senderKey)
-		_, err := Open(thirdKeys, NewSealer(receiverKey).Seal(thiefKeys, &Header{Form: FormResponse}, []byte("vote")))
+		_, err := Open(thirdKeys, NewSealer(receiverKey).Seal(attackerKeys, &Header{Form: FormResponse}, []byte("vote")))
 		require.Error(t, err, "a third peer accepts the forged reply")
 	})
 }

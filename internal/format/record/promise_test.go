@@ -60,13 +60,13 @@ func TestPromiseNeverPassesAsARecordOrAsTheOtherRole(t *testing.T) {
 			require.ErrorIs(t, promise.VerifyForKey(networkID, promise.Key()), record.ErrInvalid)
 			require.ErrorIs(t, promise.VerifyForKey(networkID, signed.Key()), record.ErrInvalid)
 
-			disguised := *promise
-			disguised.Role = record.RolePromise + record.RoleFence - role
-			require.ErrorIs(t, verifyAnyRole(&disguised), record.ErrInvalid)
-			disguised.Role, disguised.Value = record.RoleRecord, signed.Value
-			require.ErrorIs(t, verifyAnyRole(&disguised), record.ErrInvalid)
-			disguised.Signature = [64]byte(slices.Concat(promise.SignaturePoint[:], promise.Signature[32:]))
-			require.ErrorIs(t, verifyAnyRole(&disguised), record.ErrInvalid)
+			relabeled := *promise
+			relabeled.Role = record.RolePromise + record.RoleFence - role
+			require.ErrorIs(t, verifyAnyRole(&relabeled), record.ErrInvalid)
+			relabeled.Role, relabeled.Value = record.RoleRecord, signed.Value
+			require.ErrorIs(t, verifyAnyRole(&relabeled), record.ErrInvalid)
+			relabeled.Signature = [64]byte(slices.Concat(promise.SignaturePoint[:], promise.Signature[32:]))
+			require.ErrorIs(t, verifyAnyRole(&relabeled), record.ErrInvalid)
 		}
 	}
 }

@@ -47,11 +47,11 @@ func TestPrunedRecordKeepsItsVersion(t *testing.T) {
 
 func TestVersionsAreTotallyOrdered(t *testing.T) {
 	first := signRecord(t, record.Record{Name: "a", Sequence: 1, Value: []byte("x")}).Version()
-	rival := signRecord(t, record.Record{Name: "a", Sequence: 1, Value: []byte("y")}).Version()
+	conflicting := signRecord(t, record.Record{Name: "a", Sequence: 1, Value: []byte("y")}).Version()
 	second := signRecord(t, record.Record{Name: "a", Sequence: 2}).Version()
-	require.NotZero(t, first.Compare(rival))
+	require.NotZero(t, first.Compare(conflicting))
 	require.Equal(t, 1, second.Compare(first))
-	require.Equal(t, 1, second.Compare(rival))
+	require.Equal(t, 1, second.Compare(conflicting))
 	require.Equal(t, -1, record.Version{}.Compare(first))
 }
 

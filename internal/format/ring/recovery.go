@@ -153,8 +153,8 @@ func (r *RecoveryRequest) Compare(other *RecoveryRequest) int {
 // compare only within a range. The oldest predecessor in the sibling that r absorbs has decided its
 // release, and so was active.
 func (r *RecoveryRequest) findActive(prefix keyspace.Prefix) *Config {
-	isConcerned := func(config *Config) bool { return config.Prefix.Overlaps(prefix) }
-	if index := slices.IndexFunc(r.Predecessors, isConcerned); index >= 0 && !isConcerned(r.Stalled.Config()) {
+	overlapsPrefix := func(config *Config) bool { return config.Prefix.Overlaps(prefix) }
+	if index := slices.IndexFunc(r.Predecessors, overlapsPrefix); index >= 0 && !overlapsPrefix(r.Stalled.Config()) {
 		return r.Predecessors[index]
 	}
 	return r.Stalled.Config()
@@ -183,8 +183,8 @@ func (r *RecoveryRequest) CanFollow(previous *Order) bool {
 	return r.Config.Compare(previous.Successor) > 0 && (active.Compare(previous.Newest) > 0 || r.Config.Excludes(previous.SuccessorHash))
 }
 
-// IsRivalOf reports whether the successors of r and of order, which may be nil, could both survive.
-func (r *RecoveryRequest) IsRivalOf(order *Order) bool {
+// ConflictsWith reports whether the successors of r and of order, which may be nil, could both survive.
+func (r *RecoveryRequest) ConflictsWith(order *Order) bool {
 	return !r.CanFollow(order) && order.SuccessorHash != r.Config.Hash()
 }
 

@@ -131,11 +131,11 @@ func (d *Daemon) start(options Options) (err error) {
 	if savedRevision > options.Network.Revision {
 		d.addShippedHosts(options.Resolver, options.Network, savedSupervisor)
 	}
-	addresses := &addressBook{
+	addresses := &hostResolver{
 		host: d.host, network: d.network, transport: d.node.Transport, addBootstrapPeers: d.node.Router.AddBootstrapPeers,
 		onSupervisorMoved: d.node.RetryRegistration,
 	}
-	addresses.followHostNames(options.Resolver, hostsChanged)
+	addresses.resolvePeriodically(options.Resolver, hostsChanged)
 	if options.DataDirectory != "" {
 		updates.maintain(d.host, d.network)
 		d.runInBackground(func(ctx context.Context) { cache.maintain(ctx, d) })

@@ -57,14 +57,14 @@ func resolveHosts(ctx context.Context, file Resolver, update *ring.NetworkUpdate
 func loadNetwork(updates *updateFile) *ring.Network {
 	network := updates.load()
 	if network.Revision > updates.original.Revision {
-		hosts, _ := resolveHosts(context.Background(), nil, network.Update) // followHostNames tries again.
+		hosts, _ := resolveHosts(context.Background(), nil, network.Update) // resolvePeriodically tries again.
 		hosts.SetAddresses(network)
 	}
 	return network
 }
 
-// addressBook keeps the addresses in the network of a daemon current.
-type addressBook struct {
+// hostResolver keeps the addresses in the network of a daemon current.
+type hostResolver struct {
 	*host
 	network   *ring.Network
 	transport *transport.Endpoint
@@ -75,8 +75,8 @@ type addressBook struct {
 	selector          *addressSelector
 }
 
-// followHostNames runs until the daemon stops.
-func (d *addressBook) followHostNames(resolver Resolver, updated signal) {
+// resolvePeriodically runs until the daemon stops.
+func (d *hostResolver) resolvePeriodically(resolver Resolver, updated signal) {
 	resolveInterval := max(firstResolveRetryDelay, d.network.Timing.Lease/resolutionsPerLease)
 	d.runInBackground(func(ctx context.Context) {
 		for failureCount, silenceCount := 0, 0; ; failureCount++ {
@@ -105,7 +105,7 @@ func (d *addressBook) followHostNames(resolver Resolver, updated signal) {
 
 // waitForResolution waits for delay, a network update or a silent supervisor, and reports whether ctx goes on.
 // silenceCount is the backoff of the checks for the latter.
-func (d *addressBook) waitForResolution(ctx context.Context, updated signal, delay time.Duration, silenceCount *int) bool {
+func (d *hostResolver) waitForResolution(ctx context.Context, updated signal, delay time.Duration, silenceCount *int) bool {
 	for dueAt := time.Now().Add(delay); time.Now().Before(dueAt); {
 		checkDelay := ratelimit.ComputeBackoff(firstResolveRetryDelay, maxResolveRetryDelay, *silenceCount)
 		*silenceCount++
@@ -126,7 +126,7 @@ func (d *addressBook) waitForResolution(ctx context.Context, updated signal, del
 }
 
 // isSilent reports whether supervisor was tried and has not answered.
-func (d *addressBook) isSilent(supervisor ring.Contact) bool {
+func (d *hostResolver) isSilent(supervisor ring.Contact) bool {
 	link := d.transport.GetLink(supervisor.ID)
 	return link.LastSent > link.LastReceived && (link.LastReceived == 0 || link.FailureCount > 0)
 }
@@ -155,7 +155,7 @@ func (d *Daemon) addShippedHosts(resolver Resolver, shipped *ring.Network, saved
 }
 
 // applyHosts keeps the previous addresses of the names that did not resolve.
-func (d *addressBook) applyHosts(hosts netfile.Hosts) {
+func (d *hostResolver) applyHosts(hosts netfile.Hosts) {
 	if d.selector == nil {
 		d.selector = &addressSelector{env: d.loop, transport: d.transport, network: d.network, onMoved: d.onSupervisorMoved}
 	}

@@ -62,10 +62,10 @@ func TestPeerRecoversFromAWrongFirstAnswer(t *testing.T) {
 	require.NoError(t, err)
 	defer supervisor.Close()
 
-	resolver, misled := new(changingResolver), *network
-	misled.Supervisor.Address = portalAddress.(*net.UDPAddr).AddrPort()
-	resolver.current.Store(new(misled.Supervisor.Address))
-	peer, err := Start(Options{Network: &misled, Resolver: resolver, DataDirectory: t.TempDir()})
+	resolver, misresolved := new(changingResolver), *network
+	misresolved.Supervisor.Address = portalAddress.(*net.UDPAddr).AddrPort()
+	resolver.current.Store(new(misresolved.Supervisor.Address))
+	peer, err := Start(Options{Network: &misresolved, Resolver: resolver, DataDirectory: t.TempDir()})
 	require.NoError(t, err)
 	defer peer.Close()
 	require.True(t, peer.address.Addr().IsUnspecified(), "a name that resolves to loopback must not select the socket")
@@ -109,20 +109,20 @@ func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {
 
 func TestClientWithASavedUpdateFallsBackToTheShippedHosts(t *testing.T) {
 	slowtest.Skip(t)
-	gone, goneAddress, err := listenUDP("127.0.0.1:0")
+	unreachable, unreachableAddress, err := listenUDP("127.0.0.1:0")
 	require.NoError(t, err)
-	defer gone.Close()
+	defer unreachable.Close()
 	shipped, shippedAddress, err := listenUDP("127.0.0.1:0")
 	require.NoError(t, err)
 	defer shipped.Close()
 	rootKey, directory := keyfile.Generate(), t.TempDir()
 	bootstrap := ring.Contact{ID: keyfile.Generate().ID(), Address: shippedAddress.(*net.UDPAddr).AddrPort()}
 	network := &ring.Network{
-		Supervisor: ring.Contact{ID: keyfile.Generate().ID(), Address: goneAddress.(*net.UDPAddr).AddrPort()},
+		Supervisor: ring.Contact{ID: keyfile.Generate().ID(), Address: unreachableAddress.(*net.UDPAddr).AddrPort()},
 		Bootstrap:  []ring.Contact{bootstrap}, RootKey: rootKey.ID(), GroupSize: 4, Timing: netfile.LocalTiming(),
 	}
 	update := &ring.NetworkUpdate{
-		Revision: 1, RootKey: rootKey.ID(), SupervisorKey: network.Supervisor.ID, SupervisorAddress: goneAddress.String(), Bootstrap: []string{goneAddress.String()},
+		Revision: 1, RootKey: rootKey.ID(), SupervisorKey: network.Supervisor.ID, SupervisorAddress: unreachableAddress.String(), Bootstrap: []string{unreachableAddress.String()},
 	}
 	update.Sign(network.ID, rootKey)
 	require.NoError(t, newUpdateFile(directory, network, slog.Default()).save(&ring.Network{Update: update}))

@@ -20,8 +20,8 @@ import (
 // SupervisorKeyFileName is the key file in the data directory of a supervisor.
 const SupervisorKeyFileName = "supervisor.key"
 
-// BlockedGenesisAdvice explains coordinator.Supervisor.IsGenesisBlocked to the operator.
-const BlockedGenesisAdvice = "The data directory is a copy from before the ring existed, so the supervisor waits for a peer of that ring. " +
+// BlockedGenesisHint explains coordinator.Supervisor.IsGenesisBlocked to the operator.
+const BlockedGenesisHint = "The data directory is a copy from before the ring existed, so the supervisor waits for a peer of that ring. " +
 	"If the network has never had a ring, run: pollen ring reset '*' --new-ring"
 
 // verifierThreadCount leaves two of four cores to the event loop and its socket.
@@ -127,12 +127,12 @@ func (s *Supervisor) start(options SupervisorOptions) error {
 		return err
 	}
 	if s.state.IsGenesisBlocked() {
-		s.logger.Warn(BlockedGenesisAdvice)
+		s.logger.Warn(BlockedGenesisHint)
 	}
 	s.run(s.state.Receive)
 	updates.maintain(s.host, network)
-	addresses := &addressBook{host: s.host, network: network, transport: s.state.Transport, addBootstrapPeers: func([]ring.Contact) {}}
-	addresses.followHostNames(resolver, hostsChanged)
+	addresses := &hostResolver{host: s.host, network: network, transport: s.state.Transport, addBootstrapPeers: func([]ring.Contact) {}}
+	addresses.resolvePeriodically(resolver, hostsChanged)
 	return nil
 }
 

@@ -73,8 +73,8 @@ func TestAdjacentRangesAreRecoveredBeforeAnyCopyEnds(t *testing.T) {
 	n.ServeFor(time.Second)
 }
 
-// giveEarlyOrder returns two ranges of which the second has ordered the recovery of the first during its own copies.
-func giveEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Config) {
+// signEarlyOrder returns two ranges of which the second has ordered the recovery of the first during its own copies.
+func signEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Config) {
 	n, stalled = stallAdjacentRanges(t, 2, 45*time.Second)
 	n.WaitUntil(90*time.Second, func() bool { return n.findRecovery(stalled[0]) != nil })
 	recovered = []*ring.Config{n.findRecovery(stalled[0]), n.findRecovery(stalled[1])}
@@ -84,7 +84,7 @@ func giveEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Co
 
 func TestSecondRecoveryOfAnArbiterCarriesItsEarlyOrder(t *testing.T) {
 	slowtest.Skip(t)
-	n, stalled, recovered := giveEarlyOrder(t)
+	n, stalled, recovered := signEarlyOrder(t)
 	var survivors []*testPeer
 	for _, peer := range n.ListMembers(recovered[1]) {
 		if stalled[1].FindSlot(peer.Key.ID()) < 0 {
@@ -106,7 +106,7 @@ func TestSecondRecoveryOfAnArbiterCarriesItsEarlyOrder(t *testing.T) {
 
 func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 	slowtest.Skip(t)
-	n, stalled, recovered := giveEarlyOrder(t)
+	n, stalled, recovered := signEarlyOrder(t)
 	plan := cluster.BuildRecovery(stalled[1], recovered[1])
 	plan.Config.Members = recovered[1].Members
 	description := &message.Description{Succession: plan, Order: n.ForgeArbiterOrder(plan)}
@@ -125,8 +125,8 @@ func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 
 func TestArbiterGivesNoSecondEarlyOrderForARival(t *testing.T) {
 	slowtest.Skip(t)
-	n, stalled, recovered := giveEarlyOrder(t)
-	r := &rivalRequests{testNetwork: n, stalled: stalled[0], other: recovered[1]}
+	n, stalled, recovered := signEarlyOrder(t)
+	r := &conflictingRequests{testNetwork: n, stalled: stalled[0], other: recovered[1]}
 	r.signRequests()
 	r.first.Succession = ring.Succession{Config: recovered[0], Predecessors: stalled[:1]}
 	r.second.Permit = ring.SignPermit(n.SupervisorKey, r.second.Config, 0)

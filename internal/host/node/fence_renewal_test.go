@@ -66,7 +66,7 @@ func TestLeasesAndRegistrationsBackOffOnSlowOrSilentLinks(t *testing.T) {
 	measureRate(virtual.DefaultDelay, 0)
 	slowRate := measureRate(3*time.Second, 0.3)
 	n.SupervisorHost.Kill()
-	calmRate := measureRate(virtual.DefaultDelay, 0)
+	baselineRate := measureRate(virtual.DefaultDelay, 0)
 	silentRate := measureRate(0, 1)
-	require.Less(t, max(calmRate, slowRate, silentRate), 0.4, "without the backoff, the rates are 5 to 10")
+	require.Less(t, max(baselineRate, slowRate, silentRate), 0.4, "without the backoff, the rates are 5 to 10")
 }

@@ -60,7 +60,7 @@ func startResettableGroup(t *testing.T, groupSize int, adjust ...func(*ring.Timi
 
 // resetAndStopOthers resets the only range while the peers in gone are silent, and opens it as soon as the fence
 // allows. It then stops every process that knows the reset, so that nobody can tell those peers.
-func (n *testNetwork) resetAndStopOthers(gone []*testPeer) (others []*testPeer) {
+func (n *testNetwork) resetAndStopOthers(stopped []*testPeer) (others []*testPeer) {
 	loader := n.SignReset(nil, keyspace.Prefix{}, 1)
 	loader.Publish()
 	deadline := n.Now() + n.Parameters.Timing.GetFenceWait()
@@ -72,7 +72,7 @@ func (n *testNetwork) resetAndStopOthers(gone []*testPeer) (others []*testPeer) 
 	n.RunFor(2 * time.Second)
 	loader.Host.Kill()
 	n.SupervisorHost.Kill()
-	others = slices.DeleteFunc(slices.Clone(n.Peers), func(peer *testPeer) bool { return slices.Contains(gone, peer) })
+	others = slices.DeleteFunc(slices.Clone(n.Peers), func(peer *testPeer) bool { return slices.Contains(stopped, peer) })
 	cluster.CrashPeers(others)
 	return others
 }
@@ -82,12 +82,12 @@ func (n *testNetwork) resetAndStopOthers(gone []*testPeer) (others []*testPeer) 
 func (n *testNetwork) resetWithout(spareCount int, interrupt func(*testNetwork, []*testPeer) func()) []*testPeer {
 	n.AddPeers(spareCount)
 	n.RunFor(20 * time.Minute)
-	gone := slices.Clone(n.Peers)
-	resume := interrupt(n, gone)
+	stopped := slices.Clone(n.Peers)
+	resume := interrupt(n, stopped)
 	n.AddPeers(7)
 	n.RunFor(30 * time.Minute)
 	defer resume()
-	return n.resetAndStopOthers(gone)
+	return n.resetAndStopOthers(stopped)
 }
 
 func (n *testNetwork) requireNoWrite() {

@@ -30,7 +30,7 @@ func TestGroupRotatesBesideFewPublicPeers(t *testing.T) {
 	for name, publicCount := range map[string]int{"one public peer": 1, "two public peers": 2, "three public peers": 3} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, publicCount, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-			n.AddHiddenPeers(40, true)
+			n.AddPeersBehindNAT(40, true)
 			n.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })
 			minReachableCount := publicCount
 			for range 3 * ring.ListsPerTerm {
@@ -50,7 +50,7 @@ func TestGroupRotatesBesideFewPublicPeers(t *testing.T) {
 func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 1, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-	n.AddHiddenPeers(40, false)
+	n.AddPeersBehindNAT(40, false)
 	n.RunFor(20 * time.Minute)
 	config := n.Supervisor.Proofs()[0].Config()
 	require.Equal(t, 16, config.Size(), "size of the group")
@@ -60,7 +60,7 @@ func TestGroupGrowsWithOnePublicPeerAndOthersBehindFirewalls(t *testing.T) {
 
 // replaceReachableMembers crashes all reachable members of the only group, and waits until it has replaced them. It returns the previous route.
 func (n *testNetwork) replaceReachableMembers(hasSupervisor bool) *ring.Proof {
-	n.AddHiddenPeers(40, true)
+	n.AddPeersBehindNAT(40, true)
 	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && hasFewReachableMembers(configs[0])
 	})[0]
@@ -86,7 +86,7 @@ func TestGroupSurvivesTheLossOfAllReachableMembers(t *testing.T) {
 func TestGroupWithoutReachableMembersServes(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 8, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-	n.AddHiddenPeers(40, true)
+	n.AddPeersBehindNAT(40, true)
 	n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() < configs[0].FaultLimit()
 	})
@@ -149,7 +149,7 @@ func TestCachedRouteAloneFindsAGroupThatLostAllReachableMembers(t *testing.T) {
 func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 24, 16, 1, cluster.ShortenLists, cluster.DisableResizes)
-	n.AddHiddenPeers(100, true)
+	n.AddPeersBehindNAT(100, true)
 	configs := n.WaitUntilHealthy(2*time.Hour, func(configs []*ring.Config) bool {
 		return hasFewReachableMembers(configs[0]) && configs[1].Reachable().Count() > 0 &&
 			!slices.ContainsFunc(listReachableMembers(n, configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.Key.ID()) >= 0 })
@@ -165,7 +165,7 @@ func TestGroupThatLostAllReachableMembersIsFoundThroughItsNeighbour(t *testing.T
 func TestDepartedReachableCandidateDoesNotBlockThoseBehindNAT(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 4, 16, 0, cluster.ShortenLists, cluster.DisableResizes)
-	n.AddHiddenPeers(26, true)
+	n.AddPeersBehindNAT(26, true)
 	config := n.WaitUntilHealthy(time.Hour, func(configs []*ring.Config) bool {
 		return configs[0].Size() == 16 && configs[0].Reachable().Count() == 3
 	})[0]

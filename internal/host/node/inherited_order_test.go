@@ -19,7 +19,7 @@ func hasGeneration(index int, minGeneration uint64) func([]*ring.Config) bool {
 // neighbour, and stalls in that epoch.
 func TestArbiterWithALateOrderForItselfOrdersNoRival(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 0)
+	r := startConflictingRequests(t, 0)
 	previous := r.other
 	r.other = r.SendDecision(previous)
 	r.RunFor(5 * time.Second)
@@ -39,7 +39,7 @@ func TestArbiterWithALateOrderForItselfOrdersNoRival(t *testing.T) {
 // A plan can take an order from a lock that no quorum has signed. The ready statements of that plan then certify it.
 func TestReadyMembersOfARecoveryPromiseToNoPlanWithoutItsOrder(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 0)
+	r := startConflictingRequests(t, 0)
 	r.withholdStatements(ring.ClaimReady)
 	withOrder := cluster.BuildRecovery(r.other)
 	withOrder.Config.Order = r.first.BuildOrder()

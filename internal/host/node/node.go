@@ -109,14 +109,14 @@ func New(options Options) (*Node, error) {
 	}
 	n := &Node{store: options.Store, isClientOnly: true}
 	n.startTransport(options)
-	var messenger rpc.Transport = n.Transport
+	var wrappedTransport rpc.Transport = n.Transport
 	if options.WrapTransport != nil {
-		messenger = options.WrapTransport(messenger)
+		wrappedTransport = options.WrapTransport(wrappedTransport)
 	}
 	mux := new(rpc.Mux)
-	messenger.SetHandler(mux.Dispatch)
-	messenger = n.startNetworkUpdates(options, messenger, mux)
-	n.Router = routing.New(options.Env, messenger, mux, options.Network, routing.Options{
+	wrappedTransport.SetHandler(mux.Dispatch)
+	wrappedTransport = n.startNetworkUpdates(options, wrappedTransport, mux)
+	n.Router = routing.New(options.Env, wrappedTransport, mux, options.Network, routing.Options{
 		Routes: options.Routes, IsPeer: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
 		ListSeedPeers: n.listSeedPeers, OnLocation: n.refreshRegistration,
 		OnLearn: func(proof *ring.Proof) {
@@ -126,11 +126,11 @@ func New(options Options) (*Node, error) {
 			}
 		},
 	})
-	n.Client = lookup.NewClient(options.Env, n.getLookupTransport(messenger), options.Network, n.Router)
+	n.Client = lookup.NewClient(options.Env, n.getLookupTransport(wrappedTransport), options.Network, n.Router)
 	n.Client.ReceiveNotifications(mux)
 	n.Inboxes = &inbox.Client{Env: options.Env, Lookup: n.Client, NetworkID: options.Network.ID}
 	if options.Store != nil {
-		if err := n.startPeer(options, messenger, mux); err != nil {
+		if err := n.startPeer(options, wrappedTransport, mux); err != nil {
 			return nil, fmt.Errorf("start peer: %w", err)
 		}
 	}
@@ -140,11 +140,11 @@ func New(options Options) (*Node, error) {
 
 // getLookupTransport returns the transport for the replies that a lookup believes without a signature.
 // The key of a peer is in its store, and so in its backups. That of a client lasts only for its process.
-func (n *Node) getLookupTransport(messenger rpc.Transport) rpc.Transport {
+func (n *Node) getLookupTransport(wrappedTransport rpc.Transport) rpc.Transport {
 	if n.store == nil {
-		return messenger
+		return wrappedTransport
 	}
-	return n.Transport.WrapWithEphemeralKey(messenger)
+	return n.Transport.WrapWithEphemeralKey(wrappedTransport)
 }
 
 func (n *Node) startTransport(options Options) {
@@ -165,30 +165,30 @@ func (n *Node) startTransport(options Options) {
 	n.tunnel.Attach(n.Transport)
 }
 
-func (n *Node) startPeer(options Options, messenger rpc.Transport, mux *rpc.Mux) (err error) {
+func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *rpc.Mux) (err error) {
 	e, network := options.Env, options.Network
 	pruner := pruning.New(pruning.Options{
 		Env: e, Store: n.store, Interval: network.Timing.ListInterval, ListPrefixes: n.listOwnPrefixes, GetNetworkTime: n.Client.GetNetworkTime,
 	})
 	n.Groups, err = group.New(group.Options{
-		Env: e, Transport: messenger, Mux: mux, Network: network, Key: options.Key, Store: n.store,
+		Env: e, Transport: wrappedTransport, Mux: mux, Network: network, Key: options.Key, Store: n.store,
 		Router: n.Router, Contact: n.getContact, MayBePruned: pruner.MayBePruned,
 		SkipsSupervisor: func(index int) bool { return n.enrollment.SkipsSupervisor(index) },
 	})
 	if err != nil {
 		return err
 	}
-	n.Replica = replica.New(e, messenger, mux, network.ID, n.store, n.Groups)
-	n.Rounds = rounds.Serve(e, messenger, mux, network.ID, options.Key, n.Replica)
+	n.Replica = replica.New(e, wrappedTransport, mux, network.ID, n.store, n.Groups)
+	n.Rounds = rounds.Serve(e, wrappedTransport, mux, network.ID, options.Key, n.Replica)
 	n.Replica.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
-	n.enrollment = registration.New(e, messenger, mux, network, registration.Options{
+	n.enrollment = registration.New(e, wrappedTransport, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.searchForSupervisor,
 		StartLeaseRequest: n.Groups.StartLeaseRequest,
 		Build:             capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Supported},
 	})
 	monitorOptions := n.buildMonitorOptions(options)
-	n.startMonitor = func() *nat.Monitor { return nat.New(e, messenger, mux, monitorOptions) }
+	n.startMonitor = func() *nat.Monitor { return nat.New(e, wrappedTransport, mux, monitorOptions) }
 	n.SetClientOnly(options.ClientOnly)
 	n.checkResetsAtStart()
 	return nil

@@ -39,8 +39,8 @@ func TestGroupRefillsWithoutTheSupervisorAndKeepsItsProofShort(t *testing.T) {
 	n.RunFor(time.Minute)
 	n.SupervisorHost.Kill()
 	genesis := n.WaitUntilHealthy(time.Second)[0]
-	for _, victim := range n.ListMembers(genesis)[:4] {
-		cluster.CrashPeers([]*testPeer{victim})
+	for _, target := range n.ListMembers(genesis)[:4] {
+		cluster.CrashPeers([]*testPeer{target})
 		n.WaitUntilHealthy(2 * time.Minute)
 		n.ServeFor(time.Second)
 	}

@@ -62,8 +62,8 @@ func TestOperatorMustConsentToAMinorityWhoseSuccessorIsSmaller(t *testing.T) {
 // The supervisor probes only the successor, of which five are a majority.
 func TestStatusCountsThePredecessorOfAStalledHandoff(t *testing.T) {
 	slowtest.Skip(t)
-	advice := stallResizingHandoff(t, 10, 7, 5).Supervisor.Status().Groups[0].NextStep
-	require.Contains(t, advice, "--promises 5")
+	hint := stallResizingHandoff(t, 10, 7, 5).Supervisor.Status().Groups[0].NextStep
+	require.Contains(t, hint, "--promises 5")
 }
 
 // Three of 7 members are left, and 5 of the 12 in their successor, which needs at least 4.

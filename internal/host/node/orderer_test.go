@@ -20,26 +20,26 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// rivalRequests are two requests of one group for different successors, as colluders can have signed in a partition.
-type rivalRequests struct {
+// conflictingRequests are two requests of one group for different successors, as colluders can have signed in a partition.
+type conflictingRequests struct {
 	*testNetwork
 	stalled, other *ring.Config
 	first, second  *message.OrderRequest
 }
 
-// startRivalRequests returns two disjoint groups of seven, which the supervisor knows. Group 0 names its arbiter, and
+// startConflictingRequests returns two disjoint groups of seven, which the supervisor knows. Group 0 names its arbiter, and
 // group 1 the supervisor.
-func startRivalRequests(t *testing.T, stalledIndex int) *rivalRequests {
+func startConflictingRequests(t *testing.T, stalledIndex int) *conflictingRequests {
 	n, configs := startDisjointGroups(t, 1)
 	n.RestartSupervisor()
 	n.RunFor(30 * time.Second)
-	r := &rivalRequests{testNetwork: n, stalled: configs[stalledIndex], other: configs[1-stalledIndex]}
+	r := &conflictingRequests{testNetwork: n, stalled: configs[stalledIndex], other: configs[1-stalledIndex]}
 	require.Equal(t, configs[1].Ref, n.Supervisor.Proofs()[1].Config().Ref)
 	r.signRequests()
 	return r
 }
 
-func (r *rivalRequests) signRequests() {
+func (r *conflictingRequests) signRequests() {
 	secondPlan := cluster.BuildRecovery(r.stalled)
 	secondPlan.Config.RotationCursor++
 	r.first, r.second = r.SignRequest(r.stalled, cluster.BuildRecovery(r.stalled)), r.SignRequest(r.stalled, secondPlan)
@@ -47,7 +47,7 @@ func (r *rivalRequests) signRequests() {
 
 // requestOrder repeats request to the supervisor and to the next group for duration. It returns the successors for
 // which any of them has replied with an order.
-func (r *rivalRequests) requestOrder(request *message.OrderRequest, duration time.Duration) (ordered []ring.Hash) {
+func (r *conflictingRequests) requestOrder(request *message.OrderRequest, duration time.Duration) (ordered []ring.Hash) {
 	members := r.ListMembers(r.stalled)
 	requester := members[slices.IndexFunc(members, func(peer *testPeer) bool { return peer.Host.IsRunning() })]
 	recordReply := func(reply message.Message, _ error) {
@@ -111,7 +111,7 @@ func TestOnlyTheNamedPartyOrdersAndOrdersNoRival(t *testing.T) {
 	slowtest.Skip(t)
 	for stalledIndex, name := range []string{"arbiter", "supervisor"} {
 		t.Run(name, func(t *testing.T) {
-			r := startRivalRequests(t, stalledIndex)
+			r := startConflictingRequests(t, stalledIndex)
 			// The members never learn an order, so both requests stay current.
 			r.withholdStatements(ring.ClaimPromise)
 			expected := []ring.Hash{r.first.Config.Hash()}
@@ -128,7 +128,7 @@ func TestOnlyTheNamedPartyOrdersAndOrdersNoRival(t *testing.T) {
 
 func TestSupervisorOrdersNothingForARangeThatNamesItsArbiter(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 0)
+	r := startConflictingRequests(t, 0)
 	cluster.CrashPeers(r.ListMembers(r.other)[:3])
 	r.IsCallDropped = func(_ *testPeer, _ ring.Contact, m message.Message) bool {
 		request, isRequest := m.(*message.OrderRequest)
@@ -142,7 +142,7 @@ func TestMembersRejectAnOrderOfThePartyThatTheyDoNotName(t *testing.T) {
 	slowtest.Skip(t)
 	for stalledIndex, name := range []string{"supervisor", "arbiter"} {
 		t.Run(name, func(t *testing.T) {
-			r := startRivalRequests(t, stalledIndex)
+			r := startConflictingRequests(t, stalledIndex)
 			order := ring.SignOrder(r.SupervisorKey, r.first.Config, 0)
 			if name == "arbiter" {
 				order = r.ForgeArbiterOrder(r.first.Succession)
@@ -159,7 +159,7 @@ func TestSupervisorThatHasLostAnOrderOrdersNoRival(t *testing.T) {
 	slowtest.Skip(t)
 	for name, loseState := range supervisorLosses {
 		t.Run(name, func(t *testing.T) {
-			r := startRivalRequests(t, 1)
+			r := startConflictingRequests(t, 1)
 			backup := r.SupervisorDisk.Snapshot()
 			r.withholdStatements(ring.ClaimPromise)
 			require.NotEmpty(t, r.requestOrder(r.first, 45*time.Second))
@@ -173,7 +173,7 @@ func TestSupervisorThatHasLostAnOrderOrdersNoRival(t *testing.T) {
 // The original has not seen what its copy has ordered.
 func TestSupervisorOnTheDirectoryThatItHasLeftOrdersNoRival(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 1)
+	r := startConflictingRequests(t, 1)
 	r.SupervisorHost.Kill()
 	original := r.SupervisorDisk.Snapshot()
 	r.restoreSupervisorFromCopy(original)
@@ -238,7 +238,7 @@ func TestKnownBugGroupThatStallsBeforeItNamesARestoredSupervisorNeedsAReset(t *t
 // The arbiter has ordered a recovery and is then recovered itself, by a bare majority.
 func TestRecoveredArbiterOrdersNoRivalWhateverTheSupervisorForgets(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 0)
+	r := startConflictingRequests(t, 0)
 	r.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
 		_, isRequest := m.(*message.OrderRequest)
 		return isRequest && peer != r.ListMembers(r.stalled)[0] && r.stalled.FindSlot(peer.Key.ID()) >= 0
@@ -261,7 +261,7 @@ func TestRecoveredArbiterOrdersNoRivalWhateverTheSupervisorForgets(t *testing.T)
 
 func TestOperatorCannotRecoverAMinorityThatAnOrderOfTheArbiterReplaces(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 0)
+	r := startConflictingRequests(t, 0)
 	r.AddPeers(4)
 	r.RunFor(10 * time.Minute)
 	configs := r.WaitUntilHealthy(time.Minute)
@@ -272,7 +272,7 @@ func TestOperatorCannotRecoverAMinorityThatAnOrderOfTheArbiterReplaces(t *testin
 	r.RunFor(10 * time.Second)
 	cluster.CrashPeers(r.ListMembers(configs[0])[:4])
 	r.RunFor(2 * time.Minute)
-	require.ErrorIs(t, r.recoverRange(configs[0].Prefix, 3), coordinator.ErrRivalOrder)
+	require.ErrorIs(t, r.recoverRange(configs[0].Prefix, 3), coordinator.ErrConflictingOrder)
 	r.requireNoRecovery(time.Minute, r.Peers, configs[0])
 }
 
@@ -306,7 +306,7 @@ func (n *testNetwork) crashDownTo(config *ring.Config, survivorCount int, config
 
 func TestArbiterRejectsAPermitForAnotherPlanOrThreshold(t *testing.T) {
 	slowtest.Skip(t)
-	r := startRivalRequests(t, 0)
+	r := startConflictingRequests(t, 0)
 	r.first.Reports = cluster.BuildCertificate(r.SignAsMembers(r.stalled, r.first.Reports.Claim)[:3])
 	altered := ring.SignPermit(r.SupervisorKey, r.first.Config, 0)
 	altered.ThresholdOffset = -1
@@ -417,11 +417,11 @@ func TestOfferThatTooFewMembersGetCausesFewEpochsAndNoStall(t *testing.T) {
 				n.Supervisor.Transport.Send(config.Contact(slot), offer)
 			}
 			n.RunFor(2 * time.Minute)
-			settled := n.WaitUntilHealthy(time.Second)[0]
+			stable := n.WaitUntilHealthy(time.Second)[0]
 			n.ServeFor(time.Second)
 			n.RunFor(5 * time.Minute)
-			require.Equal(t, settled.Ref, n.WaitUntilHealthy(time.Second)[0].Ref)
-			require.Zero(t, settled.Generation)
+			require.Equal(t, stable.Ref, n.WaitUntilHealthy(time.Second)[0].Ref)
+			require.Zero(t, stable.Generation)
 			require.False(t, n.HasMembership(func(status group.Status) bool { return status.Stalled }))
 		})
 	}

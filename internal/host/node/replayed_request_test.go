@@ -16,7 +16,7 @@ import (
 func TestArbiterOrdersNoRivalFromBeforeAMergeAndANewSplit(t *testing.T) {
 	slowtest.Skip(t)
 	n, configs := startDisjointGroups(t, 1)
-	r := &rivalRequests{testNetwork: n, stalled: configs[0]}
+	r := &conflictingRequests{testNetwork: n, stalled: configs[0]}
 	r.signRequests()
 	n.AddPeers(10)
 	spares, absent := n.ListSparePeers(configs...), n.ListMembers(r.stalled)[:3]

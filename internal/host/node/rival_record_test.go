@@ -23,16 +23,16 @@ func (n *testNetwork) publishRecord(r *record.Record) (err error) {
 // The rival would replace the saved record because of its higher hash. The failed write has left only its promise.
 func TestNewMembersKnowTheSavedAndTheFailedWritesOfTheirPredecessors(t *testing.T) {
 	n := startNetwork(t, 24, 7, 0, cluster.ShortenLists, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
-	var rivals []*record.Record
+	var conflicts []*record.Record
 	for _, value := range []string{"a", "b"} {
 		r, err := record.Sign(record.Record{Name: "pointer", Sequence: 7, Value: []byte(value)}, n.Parameters.ID, cluster.OwnerKey)
 		require.NoError(t, err)
-		rivals = append(rivals, r)
+		conflicts = append(conflicts, r)
 	}
-	slices.SortFunc(rivals, func(a, b *record.Record) int { return a.Version().Compare(b.Version()) })
-	require.NoError(t, n.publishRecord(rivals[0]))
+	slices.SortFunc(conflicts, func(a, b *record.Record) int { return a.Version().Compare(b.Version()) })
+	require.NoError(t, n.publishRecord(conflicts[0]))
 	members := n.ListMembers(n.WaitUntilHealthy(time.Minute)[0])
-	require.ErrorIs(t, n.publishRecord(rivals[1]), lookup.ErrSuperseded)
+	require.ErrorIs(t, n.publishRecord(conflicts[1]), lookup.ErrSuperseded)
 	failed, err := record.Sign(record.Record{Name: "other", Sequence: 1 << 51}, n.Parameters.ID, cluster.OwnerKey)
 	require.NoError(t, err)
 	promise, err := failed.BuildPromise(n.Parameters.ID, record.RolePromise, 0)
@@ -42,8 +42,8 @@ func TestNewMembersKnowTheSavedAndTheFailedWritesOfTheirPredecessors(t *testing.
 		cluster.CrashPeers([]*testPeer{member})
 		n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].FindSlot(member.Key.ID()) < 0 })
 	}
-	require.ErrorIs(t, n.publishRecord(rivals[1]), lookup.ErrSuperseded, "two records with one sequence were saved")
-	require.Equal(t, rivals[0].Value, n.Get("pointer").Record.Value)
+	require.ErrorIs(t, n.publishRecord(conflicts[1]), lookup.ErrSuperseded, "two records with one sequence were saved")
+	require.Equal(t, conflicts[0].Value, n.Get("pointer").Record.Value)
 	require.NoError(t, n.Put("other"))
 	require.Greater(t, n.Get("other").Record.Sequence, failed.Sequence)
 }

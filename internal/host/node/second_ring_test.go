@@ -37,10 +37,10 @@ func (n *testNetwork) createSupervisorDirectory() *store.MemoryDisk {
 
 // waitForGenesis reports whether one of peers becomes a member of a new ring within a lease.
 func (n *testNetwork) waitForGenesis(peers []*testPeer) bool {
-	isFounder := func(peer *testPeer) bool {
+	isGenesisMember := func(peer *testPeer) bool {
 		return slices.ContainsFunc(peer.Groups.Proofs(), func(proof *ring.Proof) bool { return proof.Config().Origin == ring.OriginGenesis })
 	}
-	return n.RunUntil(n.Parameters.Timing.Lease, func() bool { return slices.ContainsFunc(peers, isFounder) })
+	return n.RunUntil(n.Parameters.Timing.Lease, func() bool { return slices.ContainsFunc(peers, isGenesisMember) })
 }
 
 // The network has no bootstrap peers, so the new peers know no route, and register long before the members renew their leases.

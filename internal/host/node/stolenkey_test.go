@@ -24,13 +24,13 @@ import (
 // either end yields the keys of a pair, so the thief has exactly those that include victim. It votes
 // that records are absent and writes are saved, and confirms every watch. The result holds the names of
 // the messages that it has decrypted.
-func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
+func (n *testNetwork) impersonateAllPeers(target *testPeer) map[string]bool {
 	decrypted, impostors := map[string]bool{}, map[netip.AddrPort]*transport.Endpoint{}
 	claimedAddresses := map[*virtual.Host]netip.AddrPort{}
 	for _, peer := range n.Peers {
 		host, deriver := n.AddHost("thief", n.MakeAddress(20000+peer.Index)), packet.NewKeyDeriver(peer.Key, n.Parameters.ID)
 		impostor := transport.New(host, peer.Key, n.Parameters.ID, transport.Options{DeriveKeys: func(id identity.ID) (packet.Keys, error) {
-			if id != victim.Key.ID() {
+			if id != target.Key.ID() {
 				return packet.Keys{}, errors.New("the thief has neither secret")
 			}
 			return deriver.DeriveKeys(id)
@@ -54,9 +54,9 @@ func (n *testNetwork) impersonateAllPeers(victim *testPeer) map[string]bool {
 		case isForged:
 			sent.From = claimedAddress
 			n.Deliver(virtual.DefaultDelay, sent)
-		case sender == victim.Host && impostor != nil:
+		case sender == target.Host && impostor != nil:
 			impostor.Receive(sent.From, sent.Payload)
-		case sent.To != victim.Host.Address():
+		case sent.To != target.Host.Address():
 			n.Deliver(virtual.DefaultDelay, sent)
 		}
 	})
@@ -72,13 +72,13 @@ func (n *testNetwork) getThroughPeer(peer *testPeer, name string) (result lookup
 
 func TestStolenKeyForgesNoQuorumForItsPeer(t *testing.T) {
 	n := startNetwork(t, 10, 7, 0, cluster.DisableRotation)
-	victim := n.ListSparePeers(n.ListHealthyGroups()...)[0]
-	require.Equal(t, n.Saved[cluster.BuildName(0)], string(n.getThroughPeer(victim, cluster.BuildName(0)).Record.Value))
-	decrypted := n.impersonateAllPeers(victim)
+	target := n.ListSparePeers(n.ListHealthyGroups()...)[0]
+	require.Equal(t, n.Saved[cluster.BuildName(0)], string(n.getThroughPeer(target, cluster.BuildName(0)).Record.Value))
+	decrypted := n.impersonateAllPeers(target)
 
-	require.ErrorIs(t, n.getThroughPeer(victim, cluster.BuildName(1)).Err, lookup.ErrUnavailable, "a read of a saved record")
+	require.ErrorIs(t, n.getThroughPeer(target, cluster.BuildName(1)).Err, lookup.ErrUnavailable, "a read of a saved record")
 	var putErr error
-	victim.Client.Put(cluster.OwnerKey, record.Record{Name: "new"}, lookup.WriteOptions{}, func(_ *record.Record, err error) { putErr = err })
+	target.Client.Put(cluster.OwnerKey, record.Record{Name: "new"}, lookup.WriteOptions{}, func(_ *record.Record, err error) { putErr = err })
 	n.RunFor(time.Minute)
 	require.ErrorIs(t, putErr, lookup.ErrUnavailable, "a write that no member has received")
 	require.NotContains(t, decrypted, message.GetType(&message.Read{}).Name)
@@ -86,15 +86,15 @@ func TestStolenKeyForgesNoQuorumForItsPeer(t *testing.T) {
 
 func TestStolenKeyKeepsNoWatchOfItsPeerOnAnOldValue(t *testing.T) {
 	n := startNetwork(t, 10, 7, 0, cluster.DisableRotation)
-	victim := n.ListSparePeers(n.ListHealthyGroups()...)[0]
+	target := n.ListSparePeers(n.ListHealthyGroups()...)[0]
 	var latest lookup.GetResult
-	victim.Client.Watch(cluster.DeriveKey(cluster.BuildName(0)), func(result lookup.GetResult) { latest = result })
+	target.Client.Watch(cluster.DeriveKey(cluster.BuildName(0)), func(result lookup.GetResult) { latest = result })
 	n.RunFor(5 * time.Second)
 	require.NoError(t, n.Put(cluster.BuildName(0)))
 	n.RunFor(time.Second)
 	require.Equal(t, n.Saved[cluster.BuildName(0)], string(latest.Record.Value), "notifications reach the ephemeral key")
 
-	n.impersonateAllPeers(victim)
+	n.impersonateAllPeers(target)
 	require.NoError(t, n.Put(cluster.BuildName(0)))
 	n.RunFor(2 * time.Minute)
 	require.ErrorIs(t, latest.Err, lookup.ErrUnavailable)

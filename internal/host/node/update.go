@@ -9,9 +9,9 @@ import (
 )
 
 // startNetworkUpdates returns the transport that the other state machines use.
-func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux *rpc.Mux) rpc.Transport {
+func (n *Node) startNetworkUpdates(options Options, wrappedTransport rpc.Transport, mux *rpc.Mux) rpc.Transport {
 	if options.OnNetworkUpdate == nil {
-		return messenger
+		return wrappedTransport
 	}
 	updateOptions := netupdate.Options{Store: options.Store, OnUpdate: func() {
 		n.Router.DropRevokedRoutes()
@@ -33,7 +33,7 @@ func (n *Node) startNetworkUpdates(options Options, messenger rpc.Transport, mux
 			return contacts[:min(count, len(contacts))]
 		}
 	}
-	updates := netupdate.New(options.Env, messenger, mux, options.Network, updateOptions)
+	updates := netupdate.New(options.Env, wrappedTransport, mux, options.Network, updateOptions)
 	n.Transport.SetResetCounter(updates)
 	n.updates = updates
 	return updates

@@ -40,7 +40,7 @@ func (c *Channel) sendToDistributors(claim ring.Claim, updates []*message.Update
 		c.send(o.Config, slot, updates)
 		substitutes = substitutes.Without(slot)
 	}
-	for _, shard := range c.listDoubtfulShards(roles, claim.Kind) {
+	for _, shard := range c.listUnconfirmedShards(roles, claim.Kind) {
 		choices := slices.Collect(cmp.Or(substitutes&o.Config.Reachable(), substitutes).All())
 		if len(choices) == 0 {
 			return
@@ -55,9 +55,9 @@ func (c *Channel) sendToDistributors(claim ring.Claim, updates []*message.Update
 	}
 }
 
-// listDoubtfulShards returns the shards of which no distributor has signed a statement of kind. It
+// listUnconfirmedShards returns the shards of which no distributor has signed a statement of kind. It
 // returns all if the member collects from retries, because the earlier collectors have then failed.
-func (c *Channel) listDoubtfulShards(roles tree, kind ring.ClaimKind) (shards []int) {
+func (c *Channel) listUnconfirmedShards(roles tree, kind ring.ClaimKind) (shards []int) {
 	distributors, signers := roles.listDistributors(), c.options.Pool.ListPresent(kind)
 	if slices.Index(roles.listCollectors(), c.options.Slot) > getRedundancy(kind) {
 		signers = 0

@@ -15,22 +15,22 @@ import (
 func TestMergeDoesNotOutrankTheRecoveryOfTheUpperHalf(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
-	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
-	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
-	upper, isHidden := hidden.upper.Config(), n.IsWithheld
+	withheld := n.withholdMergeRelease(func(message.Message) bool { return false })
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return withheld.isPromised }))
+	upper, isWithheld := withheld.upper.Config(), n.IsWithheld
 	plan := cluster.BuildRecovery(n.FindHealthyGroup(upper.Prefix.Sibling()))
 	plan.Config.Generation += 2
 	n.IsWithheld = func(peer *testPeer, m message.Message) bool {
 		promise := cluster.FindStatement(m, ring.ClaimPromise)
-		return (promise == nil || promise.Subject != plan.Config.Hash()) && isHidden(peer, m)
+		return (promise == nil || promise.Subject != plan.Config.Hash()) && isWithheld(peer, m)
 	}
 	n.SendOrder(plan)
 	n.RunFor(20 * time.Second)
 	require.Equal(t, plan.Config.Generation, n.FindHealthyGroup(plan.Config.Prefix).Generation)
 
 	// The members confirm the release although they have promised, as colluders would.
-	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: hidden.config.Hash()})
-	n.SendToRange(plan.Config.Prefix.FirstKey(), hidden.describeDecision())
+	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: withheld.config.Hash()})
+	n.SendToRange(plan.Config.Prefix.FirstKey(), withheld.describeDecision())
 	n.RunFor(time.Second)
 	n.SendToRange(plan.Config.Prefix.FirstKey(), &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
 	n.RunFor(10 * time.Second)

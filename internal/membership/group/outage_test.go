@@ -23,7 +23,7 @@ func isCopyRequest(m message.Message) bool {
 func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 	slowtest.Skip(t)
 	for name, test := range map[string]struct {
-		victimCount int
+		failedCount int
 		duration    time.Duration
 	}{"safe quorum": {3, 90 * time.Second}, "bare quorum": {5, 50 * time.Second}, "no quorum and busy processors": {6, 50 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
@@ -37,12 +37,12 @@ func TestManyMembersThatReturnBeforeAnyCopyEndsKeepTheirSlots(t *testing.T) {
 					return 0
 				}
 				requestedAt = n.Now()
-				if test.victimCount > config.FaultLimit() {
+				if test.failedCount > config.FaultLimit() {
 					n.RetryDelay = time.Millisecond
 				}
 				return 15 * time.Second
 			}
-			victims := n.ListMembers(config)[:test.victimCount]
+			victims := n.ListMembers(config)[:test.failedCount]
 			for _, peer := range victims {
 				peer.Host.Pause()
 			}

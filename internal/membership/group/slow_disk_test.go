@@ -69,13 +69,13 @@ func TestFewSlowDisksBesideDeadMembersNeedNoRecovery(t *testing.T) {
 func TestDisksThatAreFastAgainDelayNoRecovery(t *testing.T) {
 	n, members := startGroupOf16(t)
 	cluster.CrashPeers(members[:1])
-	slow, usualDelay := members[1:8], members[1].Disk.SyncDelay
+	slow, defaultDelay := members[1:8], members[1].Disk.SyncDelay
 	for _, peer := range slow {
 		peer.Disk.SyncDelay = 28 * time.Second
 	}
 	n.WaitUntilHealthy(10 * time.Minute)
 	for _, peer := range slow {
-		peer.Disk.SyncDelay = usualDelay
+		peer.Disk.SyncDelay = defaultDelay
 	}
 	n.RunFor(30 * time.Second)
 	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
@@ -93,13 +93,13 @@ func TestDiskThatIsFastAgainIsReportedToEveryGroupOfThePeer(t *testing.T) {
 		return slices.DeleteFunc(n.ListMembers(configs[index]), func(peer *testPeer) bool { return configs[1-index].FindSlot(peer.Key.ID()) >= 0 })
 	}
 	shared := slices.DeleteFunc(n.ListMembers(configs[0]), func(peer *testPeer) bool { return configs[1].FindSlot(peer.Key.ID()) < 0 })[0]
-	usualDelay := shared.Disk.SyncDelay
+	defaultDelay := shared.Disk.SyncDelay
 	shared.Disk.SyncDelay = 16 * time.Second
 	cluster.CrashPeers(listExclusiveMembers(0)[:1])
 	configs = n.WaitUntilHealthy(5 * time.Minute)
 	n.RunFor(time.Minute)
 
-	shared.Disk.SyncDelay = usualDelay
+	shared.Disk.SyncDelay = defaultDelay
 	withdrawalCount := 0
 	n.IsWithheld = func(sender *testPeer, m message.Message) bool {
 		if report, isReport := m.(*message.SlowDisk); isReport && sender == shared && report.DelayMillis < 1000 {

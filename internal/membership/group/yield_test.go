@@ -16,9 +16,9 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// hiddenMergeRelease withholds and collects the precommits for the yield of one upper half. It also
+// withheldMergeRelease withholds and collects the precommits for the merge release of one upper half. It also
 // withholds the promises to its recovery, and the pulls that would fetch either.
-type hiddenMergeRelease struct {
+type withheldMergeRelease struct {
 	upper *ring.Proof
 	// previous is the predecessor of upper.
 	previous *ring.Proof
@@ -29,14 +29,14 @@ type hiddenMergeRelease struct {
 	isPromised bool
 }
 
-func newHiddenMergeRelease(upper *ring.Proof) *hiddenMergeRelease {
+func newWithheldMergeRelease(upper *ring.Proof) *withheldMergeRelease {
 	config := *upper.Config()
 	config.Epoch++
 	config.Origin, config.Predecessors = ring.OriginMergeRelease, []ring.Hash{upper.Config().Hash()}
-	return &hiddenMergeRelease{upper: upper, config: &config, precommits: map[int]*ring.Statement{}}
+	return &withheldMergeRelease{upper: upper, config: &config, precommits: map[int]*ring.Statement{}}
 }
 
-func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
+func (h *withheldMergeRelease) isWithheld(m message.Message) bool {
 	if vote := cluster.FindStatement(m, ring.ClaimPrecommit); vote != nil && vote.Subject == h.config.Hash() {
 		if vote.Round > h.round && len(h.precommits) < h.config.Quorum() {
 			h.round = vote.Round
@@ -56,7 +56,7 @@ func (h *hiddenMergeRelease) isWithheld(m message.Message) bool {
 }
 
 // describeDecision returns the yield with the collected precommits.
-func (h *hiddenMergeRelease) describeDecision() *message.Description {
+func (h *withheldMergeRelease) describeDecision() *message.Description {
 	certificate := cluster.BuildCertificate(slices.Collect(maps.Values(h.precommits)))
 	return &message.Description{
 		Succession: ring.Succession{Config: h.config, Predecessors: []*ring.Config{h.upper.Config()}},
@@ -64,26 +64,26 @@ func (h *hiddenMergeRelease) describeDecision() *message.Description {
 	}
 }
 
-// hideMergeRelease runs until the range 01* votes to yield, and stops the supervisor. From then on it
-// withholds what hiddenMergeRelease does, and the messages that satisfy isAlsoWithheld.
-func (n *testNetwork) hideMergeRelease(isAlsoWithheld func(message.Message) bool) (hidden *hiddenMergeRelease) {
+// withholdMergeRelease runs until the range 01* votes for its merge release, and stops the supervisor. From then on it
+// withholds what withheldMergeRelease does, and the messages that satisfy isAlsoWithheld.
+func (n *testNetwork) withholdMergeRelease(isAlsoWithheld func(message.Message) bool) (withheld *withheldMergeRelease) {
 	proofs := map[ring.Ref]*ring.Proof{}
 	n.IsWithheld = func(peer *testPeer, m message.Message) bool {
 		for _, proof := range peer.Groups.Proofs() {
 			proofs[proof.Config().Ref] = proof
 			vote, isUpper := cluster.FindStatement(m, ring.ClaimPrecommit), proof.Config().Prefix == keyspace.Prefix{}.Extend(1, 2)
-			if hidden == nil && vote != nil && isUpper && vote.Subject == newHiddenMergeRelease(proof).config.Hash() {
+			if withheld == nil && vote != nil && isUpper && vote.Subject == newWithheldMergeRelease(proof).config.Hash() {
 				previous := proof.Config().Ref
 				previous.Epoch--
-				hidden = newHiddenMergeRelease(proof)
-				hidden.previous = proofs[previous]
+				withheld = newWithheldMergeRelease(proof)
+				withheld.previous = proofs[previous]
 				n.SupervisorHost.Kill()
 			}
 		}
-		return hidden != nil && (hidden.isWithheld(m) || isAlsoWithheld(m))
+		return withheld != nil && (withheld.isWithheld(m) || isAlsoWithheld(m))
 	}
-	require.True(n.T, n.RunUntil(20*time.Minute, func() bool { return hidden != nil }))
-	return hidden
+	require.True(n.T, n.RunUntil(20*time.Minute, func() bool { return withheld != nil }))
+	return withheld
 }
 
 // Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
@@ -91,11 +91,11 @@ func (n *testNetwork) hideMergeRelease(isAlsoWithheld func(message.Message) bool
 func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
-	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
-	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
+	withheld := n.withholdMergeRelease(func(message.Message) bool { return false })
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return withheld.isPromised }))
 	n.RunFor(20 * time.Second)
-	require.NoError(t, hidden.describeDecision().Proof.Verify(n.Parameters))
-	n.SendToRange(hidden.config.Prefix.Sibling().FirstKey(), hidden.describeDecision())
+	require.NoError(t, withheld.describeDecision().Proof.Verify(n.Parameters))
+	n.SendToRange(withheld.config.Prefix.Sibling().FirstKey(), withheld.describeDecision())
 	n.RunFor(10 * time.Second)
 	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
@@ -106,7 +106,7 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
 	var request *message.OrderRequest
-	hidden := n.hideMergeRelease(func(m message.Message) bool {
+	withheld := n.withholdMergeRelease(func(m message.Message) bool {
 		orderRequest, isRequest := m.(*message.OrderRequest)
 		if isRequest {
 			request = orderRequest
@@ -114,9 +114,9 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 		return isRequest
 	})
 	require.True(t, n.RunUntil(20*time.Minute, func() bool { return request != nil }))
-	n.SendToRange(hidden.config.Prefix.NextKey(), request)
+	n.SendToRange(withheld.config.Prefix.NextKey(), request)
 	n.RunFor(20 * time.Second)
-	n.SendToRange(hidden.config.Prefix.FirstKey(), hidden.describeDecision())
+	n.SendToRange(withheld.config.Prefix.FirstKey(), withheld.describeDecision())
 	n.RunFor(10 * time.Second)
 	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
@@ -126,13 +126,13 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
-	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
-	require.True(t, n.RunUntil(5*time.Minute, func() bool { return hidden.isPromised }))
+	withheld := n.withholdMergeRelease(func(message.Message) bool { return false })
+	require.True(t, n.RunUntil(5*time.Minute, func() bool { return withheld.isPromised }))
 	n.RunFor(20 * time.Second)
 	// The members confirm the yield although they have promised, as colluders would.
-	upper, lowerKey := hidden.upper.Config(), hidden.config.Prefix.Sibling().FirstKey()
-	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: hidden.config.Hash()})
-	n.SendToRange(lowerKey, hidden.describeDecision())
+	upper, lowerKey := withheld.upper.Config(), withheld.config.Prefix.Sibling().FirstKey()
+	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: withheld.config.Hash()})
+	n.SendToRange(lowerKey, withheld.describeDecision())
 	n.RunFor(time.Second)
 	n.SendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
 	n.RunFor(10 * time.Second)
@@ -147,13 +147,13 @@ func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
 func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 14, 7, 2, cluster.ShortenLists)
-	hidden := n.hideMergeRelease(func(message.Message) bool { return false })
+	withheld := n.withholdMergeRelease(func(message.Message) bool { return false })
 	// The previous epoch requested this recovery during its handoff, and the request was delayed.
-	previous, upper, successor := hidden.previous.Config(), hidden.upper.Config(), *hidden.config
+	previous, upper, successor := withheld.previous.Config(), withheld.upper.Config(), *withheld.config
 	successor.Origin, successor.Generation, successor.Predecessors = ring.OriginRecovery, upper.Generation+1, []ring.Hash{previous.Hash(), upper.Hash()}
 	plan := ring.Succession{Config: &successor, Predecessors: []*ring.Config{previous, upper}}
 	reports := cluster.BuildCertificate(n.SignAsMembers(previous, ring.Claim{Kind: ring.ClaimStall, Subject: successor.Hash()}))
-	n.SendToRange(upper.Prefix.NextKey(), &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: hidden.previous, Reports: reports}})
+	n.SendToRange(upper.Prefix.NextKey(), &message.OrderRequest{RecoveryRequest: ring.RecoveryRequest{Succession: plan, Stalled: withheld.previous, Reports: reports}})
 	n.RunFor(5 * time.Second)
 	for _, peer := range n.Peers {
 		for _, arbiter := range peer.Groups.Proofs() {
@@ -164,7 +164,7 @@ func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(
 		}
 	}
 	n.RunFor(time.Second)
-	n.SendToRange(upper.Prefix.FirstKey(), hidden.describeDecision())
+	n.SendToRange(upper.Prefix.FirstKey(), withheld.describeDecision())
 	n.IsWithheld = nil
 	n.RunFor(5 * time.Minute)
 	n.ServeFor(time.Second)

@@ -43,18 +43,18 @@ func TestRunningClientReadsRoutesOfANewKey(t *testing.T) {
 	}
 }
 
-// startThief returns the forged proof of a group that holds every key, and whose only member hides updates.
-func (c *testNetwork) startThief() *ring.Proof {
-	thief := c.startProcess(c.original, false)
-	thief.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
-	member := ring.Member{ID: thief.Transport.Self(), Address: thief.Host.Address()}
+// startAttacker returns the forged proof of a group that holds every key, and whose only member hides updates.
+func (c *testNetwork) startAttacker() *ring.Proof {
+	attacker := c.startProcess(c.original, false)
+	attacker.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
+	member := ring.Member{ID: attacker.Transport.Self(), Address: attacker.Host.Address()}
 	return ring.Countersign(firstKey, &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{member}})
 }
 
 func TestClientsOnAForgedRouteLearnTheRevocationWithinABound(t *testing.T) {
 	slowtest.Skip(t)
 	c := startCluster(t)
-	forged := c.startThief()
+	forged := c.startAttacker()
 	var clients []process
 	startClients := func() {
 		for range 16 {

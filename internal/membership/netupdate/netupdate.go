@@ -124,13 +124,13 @@ func (s *Service) checkBootstrapPeer() {
 		return
 	}
 	s.nextBootstrapCheckAt = s.env.Now() + s.getBootstrapCheckInterval()
-	retrySoon := func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 }
+	scheduleRetry := func() { s.nextBootstrapCheckAt = s.env.Now() + s.network.Timing.Lease/4 }
 	if len(s.network.Bootstrap) == 0 {
-		s.compareRevisions(s.network.PickSupervisor(s.env.Random()), retrySoon)
+		s.compareRevisions(s.network.PickSupervisor(s.env.Random()), scheduleRetry)
 		return
 	}
 	s.compareRevisions(s.takeBootstrapPeer(), func() {
-		retrySoon()
+		scheduleRetry()
 		s.compareRevisions(s.network.PickSupervisor(s.env.Random()), func() {})
 	})
 }

@@ -68,9 +68,9 @@ func TestRevocationRemovesWhatTheThiefSigned(t *testing.T) {
 	c := startCluster(t)
 	client := c.startProcess(c.original, false)
 	// The forged group holds every key, so the client's lookups reach no honest peer.
-	thief := c.startProcess(c.original, false)
-	thief.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
-	member := ring.Member{ID: thief.Transport.Self(), Address: thief.Host.Address()}
+	attacker := c.startProcess(c.original, false)
+	attacker.Transport.SetHandler(func(request *rpc.Request) { request.Reply(&message.NetworkRevision{}) })
+	member := ring.Member{ID: attacker.Transport.Self(), Address: attacker.Host.Address()}
 	forged := &ring.Config{Ref: ring.Ref{Generation: 1000}, NetworkID: c.original.ID, Members: []ring.Member{member}}
 	forgedProof := ring.Countersign(firstKey, forged)
 	client.Router.Add(forgedProof)
@@ -126,7 +126,7 @@ func TestSupervisorWithAnOldFileLearnsTheRevocation(t *testing.T) {
 }
 
 func TestOnlyNewerUpdatesOfTheRootKeyApply(t *testing.T) {
-	networkID, thiefKey := [32]byte{1}, makeKey(9)
+	networkID, attackerKey := [32]byte{1}, makeKey(9)
 	sign := func(signer, endorser *identity.Key, revision uint64) *ring.NetworkUpdate {
 		update := &ring.NetworkUpdate{Revision: revision, RootKey: signer.ID(), SupervisorKey: secondKey.ID()}
 		if endorser != nil {
@@ -146,10 +146,10 @@ func TestOnlyNewerUpdatesOfTheRootKeyApply(t *testing.T) {
 		"replayed":                          {rootKey.ID(), sign(rootKey, nil, 5), false},
 		"altered":                           {rootKey.ID(), altered, false},
 		"signed by the supervisor key":      {rootKey.ID(), sign(firstKey, nil, 6), false},
-		"other root key with endorsement":   {rootKey.ID(), sign(thiefKey, firstKey, 6), false},
+		"other root key with endorsement":   {rootKey.ID(), sign(attackerKey, firstKey, 6), false},
 		"first root key":                    {identity.ID{}, sign(rootKey, firstKey, 6), true},
-		"first root key, no endorsement":    {identity.ID{}, sign(thiefKey, nil, 6), false},
-		"first root key, false endorsement": {identity.ID{}, sign(thiefKey, thiefKey, 6), false},
+		"first root key, no endorsement":    {identity.ID{}, sign(attackerKey, nil, 6), false},
+		"first root key, false endorsement": {identity.ID{}, sign(attackerKey, attackerKey, 6), false},
 	} {
 		network := ring.Network{ID: networkID, Supervisor: ring.Contact{ID: firstKey.ID()}, RootKey: test.rootKey, Revision: 5}
 		otherNetwork := network

@@ -29,8 +29,8 @@ func (s *Service) NoteResetCount(sender ring.Contact, count int) {
 		return
 	}
 	now := s.env.Now()
-	askedAt, _ := s.claimants.Peek(sender.ID)
-	if !env.IsRecent(askedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, fetchRate) {
+	queriedAt, _ := s.claimants.Peek(sender.ID)
+	if !env.IsRecent(queriedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, fetchRate) {
 		s.claimants.Add(sender.ID, max(now, 1))
 		s.sendRevision(sender, func() {})
 	}

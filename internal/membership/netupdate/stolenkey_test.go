@@ -176,11 +176,11 @@ func TestRecoveredGroupAdmitsMembersAfterRevocation(t *testing.T) {
 	c.publishKeys(secondKey)
 	c.requireRingServes()
 
-	outsider := c.startProcess(c.published, true)
-	description, isDescription := c.callPeer(outsider, recovered.Contact(0), &message.Describe{Tag: message.NewTag(recovered.Hash())}).(*message.Description)
+	nonMember := c.startProcess(c.published, true)
+	description, isDescription := c.callPeer(nonMember, recovered.Contact(0), &message.Describe{Tag: message.NewTag(recovered.Hash())}).(*message.Description)
 	require.True(t, isDescription)
-	require.Error(t, description.Order.Verify(outsider.Parameters, &description.Succession))
-	require.NotNil(t, c.callPeer(c.listMembers(recovered)[0], ring.Contact{ID: outsider.Key.ID(), Address: outsider.Host.Address()}, description), "the description was rejected")
+	require.Error(t, description.Order.Verify(nonMember.Parameters, &description.Succession))
+	require.NotNil(t, c.callPeer(c.listMembers(recovered)[0], ring.Contact{ID: nonMember.Key.ID(), Address: nonMember.Host.Address()}, description), "the description was rejected")
 }
 
 // callPeer returns the reply to request, or nil.
@@ -209,14 +209,14 @@ func TestBothHalvesOfASplitReturnAfterRevocation(t *testing.T) {
 	c.waitUntil(time.Minute, func() bool { return len(c.Supervisor.Proofs()) == 5 })
 }
 
-// buildRival returns a recovery of known into the hands of members.
-func buildRival(known *ring.Config, members []process) *ring.Config {
-	rival := &ring.Config{Ref: known.Ref, NetworkID: known.NetworkID, Origin: ring.OriginRecovery, Predecessors: []ring.Hash{known.Hash()}}
-	rival.Generation, rival.Epoch = 1000, known.Epoch+1
+// buildConflicting returns a recovery of known into the hands of members.
+func buildConflicting(known *ring.Config, members []process) *ring.Config {
+	conflicting := &ring.Config{Ref: known.Ref, NetworkID: known.NetworkID, Origin: ring.OriginRecovery, Predecessors: []ring.Hash{known.Hash()}}
+	conflicting.Generation, conflicting.Epoch = 1000, known.Epoch+1
 	for _, member := range members {
-		rival.Members = append(rival.Members, ring.Member{ID: member.Key.ID(), Address: member.Host.Address()})
+		conflicting.Members = append(conflicting.Members, ring.Member{ID: member.Key.ID(), Address: member.Host.Address()})
 	}
-	return rival
+	return conflicting
 }
 
 // signCertificate returns claim with the signatures of those signers that are members of config.
@@ -231,8 +231,8 @@ func signCertificate(config *ring.Config, claim ring.Claim, signers []process) *
 	return certificate
 }
 
-// vouchFor makes colluders describe proof and deny that they vote.
-func vouchFor(proof *ring.Proof, colluders []process) {
+// advertiseProof makes colluders describe proof and deny that they vote.
+func advertiseProof(proof *ring.Proof, colluders []process) {
 	for _, colluder := range colluders {
 		colluder.Transport.SetHandler(func(request *rpc.Request) {
 			switch request.Message.(type) {
@@ -247,32 +247,32 @@ func vouchFor(proof *ring.Proof, colluders []process) {
 
 func TestRevokedSignatureProvesNoRival(t *testing.T) {
 	slowtest.Skip(t)
-	signRival := func(_ *ring.Proof, rival *ring.Config, _ []process) *ring.Proof {
-		return ring.Countersign(firstKey, rival)
+	signConflicting := func(_ *ring.Proof, conflicting *ring.Config, _ []process) *ring.Proof {
+		return ring.Countersign(firstKey, conflicting)
 	}
-	orderRival := func(known *ring.Proof, rival *ring.Config, colluders []process) *ring.Proof {
-		promises := signCertificate(known.Base, ring.Claim{Kind: ring.ClaimPromise, Subject: rival.Hash()}, colluders)
-		order := ring.SignOrder(firstKey, rival, known.Base.MinPromises()-known.Base.Majority())
-		return known.Extend(ring.Step{Config: rival, Recovery: &ring.RecoveryProof{Order: *order, Promises: []ring.Promises{{Config: known.Base, Certificate: promises}}}})
+	orderConflicting := func(known *ring.Proof, conflicting *ring.Config, colluders []process) *ring.Proof {
+		promises := signCertificate(known.Base, ring.Claim{Kind: ring.ClaimPromise, Subject: conflicting.Hash()}, colluders)
+		order := ring.SignOrder(firstKey, conflicting, known.Base.MinPromises()-known.Base.Majority())
+		return known.Extend(ring.Step{Config: conflicting, Recovery: &ring.RecoveryProof{Order: *order, Promises: []ring.Promises{{Config: known.Base, Certificate: promises}}}})
 	}
 	// The group has 8 members, and tolerates 2 faulty ones. A third stands for one that the thief has deceived before the revocation.
 	for name, test := range map[string]struct {
 		forgeProof                 func(*ring.Proof, *ring.Config, []process) *ring.Proof
 		supporterCount, otherCount int
 	}{
-		"countersignature":                        {signRival, 2, 6},
-		"countersignature, other members are off": {signRival, 2, 0},
-		"countersignature, one deceived member":   {signRival, 3, 5},
-		"order, other members are off":            {orderRival, 2, 0},
-		"order, one deceived member":              {orderRival, 3, 5},
+		"countersignature":                        {signConflicting, 2, 6},
+		"countersignature, other members are off": {signConflicting, 2, 0},
+		"countersignature, one deceived member":   {signConflicting, 3, 5},
+		"order, other members are off":            {orderConflicting, 2, 0},
+		"order, one deceived member":              {orderConflicting, 3, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			known := c.Supervisor.Proofs()[0]
 			members := c.listMembers(known.Base)
 			supporters := members[:test.supporterCount]
-			proof := test.forgeProof(known, buildRival(known.Base, supporters), supporters)
-			vouchFor(proof, supporters)
+			proof := test.forgeProof(known, buildConflicting(known.Base, supporters), supporters)
+			advertiseProof(proof, supporters)
 			for _, member := range members[test.supporterCount+test.otherCount:] {
 				member.Host.Kill()
 			}

@@ -78,7 +78,7 @@ func NeedsNewOrder(request *message.OrderRequest, latest *ring.Order) bool {
 		return true
 	}
 	// A permit can lower the threshold of the same successor.
-	return request.Permit != nil && !request.IsRivalOf(latest) && !latest.Satisfies(request.Permit)
+	return request.Permit != nil && !request.ConflictsWith(latest) && !latest.Satisfies(request.Permit)
 }
 
 // compareRequests ranks a request with a permit first, and then one that needs fewer promises.

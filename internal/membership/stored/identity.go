@@ -20,9 +20,9 @@ const (
 	// formerStatePrefix precedes the member ID and the configuration hash of each former membership.
 	formerStatePrefix = "former/"
 
-	// In disk format 2, dormantStatePrefix precedes the state names of a former identity, and acceptanceStateName
+	// In disk format 2, inactiveStatePrefix precedes the state names of a former identity, and acceptanceStateName
 	// counts down from initialAcceptanceCount once a restored identity has been confirmed and has caught up.
-	dormantStatePrefix     = "dormant/"
+	inactiveStatePrefix    = "dormant/"
 	acceptanceStateName    = "group/acceptance"
 	initialAcceptanceCount = 60
 )
@@ -49,7 +49,7 @@ func (s Slot) HasRetiredKey() bool { return strings.HasPrefix(s.StateName, forme
 // ListSlots returns the current and the former memberships in s. It changes nothing.
 func ListSlots(s *store.Store) (slots []Slot, err error) {
 	memberIDs := map[string]identity.ID{}
-	for _, namePrefix := range []string{"", dormantStatePrefix} {
+	for _, namePrefix := range []string{"", inactiveStatePrefix} {
 		for _, name := range s.StateNames(namePrefix + membershipStatePrefix) {
 			memberIDs[name] = readMemberID(s, namePrefix)
 		}
@@ -101,7 +101,7 @@ func isCopy(s *store.Store) bool {
 
 // RetireRestoredIdentity leaves a copied store without a member key. Call it before the store's first commit.
 func RetireRestoredIdentity(s *store.Store) {
-	retireIdentity(s, dormantStatePrefix)
+	retireIdentity(s, inactiveStatePrefix)
 	if isCopy(s) {
 		retireIdentity(s, "")
 	}

@@ -77,11 +77,11 @@ func TestPortOfASilentRouterHoldsUntilItsLeaseEnds(t *testing.T) {
 
 func TestRestartedProcessKeepsItsPCPMapping(t *testing.T) {
 	gateway, _ := startMapper(t, (*mockGateway).servePCP)
-	restarted, stranger := newTestMapper(gateway), newTestMapper(gateway)
-	stranger.Secret = []byte{2}
+	restarted, otherHost := newTestMapper(gateway), newTestMapper(gateway)
+	otherHost.Secret = []byte{2}
 	restarted.refreshMappings(t.Context())
-	stranger.refreshMappings(t.Context())
-	require.Equal(t, []uint16{testPort, 0}, slices.Concat(restarted.ports, stranger.ports))
+	otherHost.refreshMappings(t.Context())
+	require.Equal(t, []uint16{testPort, 0}, slices.Concat(restarted.ports, otherHost.ports))
 	require.NotEqual(t, newPCPRouter(net.IPv4(127, 0, 0, 1), nil).nonce, newPCPRouter(net.IPv4(127, 0, 0, 2), nil).nonce)
 }
 

@@ -80,7 +80,7 @@ func (c *Client) exportRange(
 		cancelRefresh()
 		collection.Close()
 	}
-	cancelRefresh = c.FollowRoute(prefix.FirstKey(), routeRefreshInterval, func(route *ring.Proof) {
+	cancelRefresh = c.PollRoute(prefix.FirstKey(), routeRefreshInterval, func(route *ring.Proof) {
 		if route.Config().Prefix.Covers(prefix) && route.Config().ResetNumber() == config.ResetNumber() {
 			config = route.Config()
 			return

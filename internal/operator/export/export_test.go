@@ -178,9 +178,9 @@ func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
 		for _, colluder := range colluders {
 			colluder.SetPlan(adversary.Plan{Strategies: []string{tactic}, TargetKeys: []keyspace.Key{{}}})
 		}
-		hidden := signRecord(c, record.Record{Name: tactic, Sequence: 2, Value: []byte(tactic)})
+		behindNAT := signRecord(c, record.Record{Name: tactic, Sequence: 2, Value: []byte(tactic)})
 		c.Saved[tactic] = tactic
-		putRecord(c, c.Peers[groupSize-22:], hidden)
+		putRecord(c, c.Peers[groupSize-22:], behindNAT)
 		r := runExport(c, wholeRing)
 		r.requireComplete(c)
 		require.GreaterOrEqual(t, len(r.records), storedCount, tactic)
@@ -287,7 +287,7 @@ func TestExportFollowsHandoffsDuringItsMerge(t *testing.T) {
 func TestExportReadsMembersBehindNAT(t *testing.T) {
 	timing := []func(*ring.Timing){cluster.ShortenLists, cluster.DisableResizes}
 	c := cluster.Start(t, cluster.Options{PeerCount: 3, GroupSize: 16, AdjustTiming: timing})
-	c.AddHiddenPeers(13, true)
+	c.AddPeersBehindNAT(13, true)
 	config := c.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 16 })[0]
 	require.Equal(t, 3, config.Reachable().Count())
 	c.StoreRecords(c.Peers, 300, 1000)

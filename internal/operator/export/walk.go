@@ -86,8 +86,8 @@ func (c *Client) estimateRange(key keyspace.Key, route *ring.Proof) keyspace.Pre
 	return key.Prefix(length)
 }
 
-// FollowRoute searches for a newer route to key after each interval, and passes the best one to onRoute.
-func (c *Client) FollowRoute(key keyspace.Key, interval time.Duration, onRoute func(*ring.Proof)) env.Cancel {
+// PollRoute searches for a newer route to key after each interval, and passes the best one to onRoute.
+func (c *Client) PollRoute(key keyspace.Key, interval time.Duration, onRoute func(*ring.Proof)) env.Cancel {
 	var cancel env.Cancel
 	var search func()
 	search = func() {

@@ -143,12 +143,12 @@ func (o *operator) requireOutcomes(expected ...loader.Outcome) {
 }
 
 // requireRefusal requires that request fails with advice before it signs anything.
-func (o *operator) requireRefusal(request loader.Request, advice string) {
+func (o *operator) requireRefusal(request loader.Request, hint string) {
 	o.T.Helper()
 	before := o.file.Resets
 	err := o.runReset(request)
 	require.ErrorIs(o.T, err, loader.ErrNotPermitted)
-	require.ErrorContains(o.T, err, advice)
+	require.ErrorContains(o.T, err, hint)
 	require.Same(o.T, before, o.file.Resets)
 }
 

@@ -16,7 +16,7 @@ import (
 func TestResetReadsAndLoadsMembersBehindNAT(t *testing.T) {
 	slowtest.Skip(t)
 	o := startOperator(t, 3, 0, cluster.ShortenLists, cluster.DisableResizes)
-	o.AddHiddenPeers(12, true)
+	o.AddPeersBehindNAT(12, true)
 	o.WaitUntilHealthy(20*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == groupSize })
 	o.StoreRecords(o.Peers, 200, 1000)
 	// The mappings of the sealed members must outlast the interruption.

@@ -29,7 +29,7 @@ const (
 	OutcomeStalled Outcome = "stalled"
 )
 
-const membersGoneAdvice = "restart the other members, or pass --members-gone if they will never return"
+const membersGoneHint = "restart the other members, or pass --members-gone if they will never return"
 
 // level grades the members that supply a range.
 type level uint8
@@ -47,8 +47,8 @@ type supply struct {
 	memberCount, groupSize uint8
 }
 
-// gradeGroup returns the supply of memberCount members of config, for a new group of era.
-func gradeGroup(config *ring.Config, memberCount int, era uint16) supply {
+// classifyGroup returns the supply of memberCount members of config, for a new group of era.
+func classifyGroup(config *ring.Config, memberCount int, era uint16) supply {
 	s := supply{memberCount: uint8(memberCount), groupSize: uint8(config.Size())}
 	switch {
 	case memberCount == 0 || config.Era < era:
@@ -79,12 +79,12 @@ func (s supply) String() string {
 // named loses nothing.
 func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 	hasRecords := s.level > levelNone || l.isArchived(r)
-	var advice string
+	var hint string
 	switch {
 	case l.IsNewRing && s.groupSize == 0:
 		return OutcomeNew, nil
 	case l.IsNewRing:
-		advice = "the network has a ring, so leave out --new-ring"
+		hint = "the network has a ring, so leave out --new-ring"
 	case r.isNewEra:
 		return OutcomeDiscarded, nil
 	case s.level == levelQuorum:
@@ -92,24 +92,24 @@ func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 	case s.level == levelMinPromises && l.MembersGone:
 		return OutcomeSurvivors, nil
 	case s.level == levelMinPromises:
-		advice = membersGoneAdvice
+		hint = membersGoneHint
 	case !l.isNamed(r.prefix):
-		advice = fmt.Sprintf("it would lose writes, so restart its members, or add '%s' to the named ranges %s", r.prefix, l.Prefixes)
+		hint = fmt.Sprintf("it would lose writes, so restart its members, or add '%s' to the named ranges %s", r.prefix, l.Prefixes)
 	case l.MembersGone && l.AcceptRollback && hasRecords:
 		return OutcomeRollback, nil
 	case l.MembersGone && l.DiscardRecords:
 		return OutcomeDiscarded, nil
 	case hasRecords:
-		advice = "restart the members, or pass --members-gone with --accept-rollback (serves the records that were found, " +
+		hint = "restart the members, or pass --members-gone with --accept-rollback (serves the records that were found, " +
 			"which may be outdated) or with --discard-records"
 	default:
-		advice = fmt.Sprintf("restart the members, or pass --members-gone with --accept-rollback and an --archive that has "+
+		hint = fmt.Sprintf("restart the members, or pass --members-gone with --accept-rollback and an --archive that has "+
 			"the whole range in era %d, or with --discard-records", r.era)
 		if s.groupSize == 0 {
-			advice = "wait 5 minutes if the supervisor was just restored; otherwise " + advice
+			hint = "wait 5 minutes if the supervisor was just restored; otherwise " + hint
 		}
 	}
-	return "", fmt.Errorf("%w for range %s, where %s: %s", ErrNotPermitted, r.prefix, s, advice)
+	return "", fmt.Errorf("%w for range %s, where %s: %s", ErrNotPermitted, r.prefix, s, hint)
 }
 
 // listArchivedRanges returns the ranges of the archive that overlap prefix, and that anyone has supplied.

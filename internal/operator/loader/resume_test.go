@@ -217,11 +217,11 @@ func TestMembersWithAConflictingListDoNotCountAsGone(t *testing.T) {
 	request := loader.Request{Prefixes: lowerHalf, MembersGone: true, DiscardRecords: true}
 	isPeer := cluster.CollectAddresses(o.Peers)
 	o.runAtStep(loader.StepSign, func() {
-		rival := o.SignReset(nil, upperHalf[0], 0)
-		isPeer[rival.Host.Address()] = true
+		conflicting := o.SignReset(nil, upperHalf[0], 0)
+		isPeer[conflicting.Host.Address()] = true
 		o.DropPackets(func(from, to netip.AddrPort) bool { return isPeer[from] != isPeer[to] })
 		o.SupervisorHost.After(time.Second, o.EndPartition)
-		rival.Driver.Seal(rival.Prefix, rival.Starts, func(reset.Sources) {})
+		conflicting.Driver.Seal(conflicting.Prefix, conflicting.Starts, func(reset.Sources) {})
 	})
 	require.ErrorIs(t, o.runReset(request), ring.ErrResetConflict)
 	o.requireReset(request, loader.OutcomeComplete, loader.OutcomeComplete)

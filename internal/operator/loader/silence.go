@@ -105,12 +105,12 @@ func (t *transfer) checkProbe(prober string, source reset.Source, result message
 	}
 	canPreventLoss := missed.Count() > toleratedCount && (missed|suppliers).Count() >= config.MinPromises()
 	if canPreventLoss || missed != 0 && t.probeDeadline == 0 {
-		advice := "run the command where it reaches them"
+		hint := "run the command where it reaches them"
 		if canPreventLoss && missed.Count() <= config.FaultLimit() {
-			advice += ", or pass " + MembersFaultyFlag + " if they withhold their records"
+			hint += ", or pass " + MembersFaultyFlag + " if they withhold their records"
 		}
 		return fmt.Errorf("the %s reaches %d members of %s that have not supplied their records: %s",
-			prober, missed.Count(), config.Ref, advice)
+			prober, missed.Count(), config.Ref, hint)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func TestFirewallOfTheLoaderLosesNoRecord(t *testing.T) {
 	slowtest.Skip(t)
 	for name, test := range map[string]struct {
 		listBlocked func(*operator) []*cluster.Peer
-		advice      string
+		hint        string
 	}{
 		"all peers":    {func(o *operator) []*cluster.Peer { return o.Peers }, "the command reaches 0 sampled peers, expected 6"},
 		"all members":  {func(o *operator) []*cluster.Peer { return o.listMembers(0) }, "the supervisor reaches 10 members"},
@@ -68,7 +68,7 @@ func TestFirewallOfTheLoaderLosesNoRecord(t *testing.T) {
 			o.blockLoader(test.listBlocked(o))
 			err := o.runReset(request)
 			require.ErrorIs(t, err, loader.ErrUnavailable)
-			require.ErrorContains(t, err, test.advice)
+			require.ErrorContains(t, err, test.hint)
 			o.EndPartition()
 			o.requireReset(request, loader.OutcomeComplete)
 			o.RequireAllSaved()

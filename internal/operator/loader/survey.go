@@ -23,7 +23,7 @@ const (
 	// sampledPeerCount is the number of members that are asked for their list of resets.
 	sampledPeerCount = 8
 
-	missingSupervisorAdvice = "--members-gone needs every supervisor, since any could let the old members save writes: " +
+	missingSupervisorHint = "--members-gone needs every supervisor, since any could let the old members save writes: " +
 		`start it, or stop it for good and run "pollen network remove-supervisor"`
 )
 
@@ -73,7 +73,7 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 				case len(supervisorErrs) == len(supervisors):
 					l.finish(errors.Join(supervisorErrs...))
 				case len(supervisorErrs) > 0 && l.MembersGone:
-					l.finish(fmt.Errorf("%w; %s", errors.Join(supervisorErrs...), missingSupervisorAdvice))
+					l.finish(fmt.Errorf("%w; %s", errors.Join(supervisorErrs...), missingSupervisorHint))
 				default:
 					onDone(mergeLists(append(lists, l.Network.Resets)))
 				}
@@ -260,16 +260,16 @@ func (s *surveyed) addReply(reply *message.VoteProbeReply) {
 
 // planRanges cuts s where its era changes, and checks that each part has a permitted source.
 func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []plannedRange, err error) {
-	var borders []keyspace.Prefix
+	var boundaries []keyspace.Prefix
 	if s.route == nil {
-		borders = l.listDefaultPrefixes(s.prefix)
+		boundaries = l.listDefaultPrefixes(s.prefix)
 		for _, earlier := range known.GetResets() {
 			for _, listed := range earlier.Ranges {
-				borders = append(borders, listed.Prefix)
+				boundaries = append(boundaries, listed.Prefix)
 			}
 		}
 	}
-	for _, prefix := range keyspace.Partition(s.prefix, borders) {
+	for _, prefix := range keyspace.Partition(s.prefix, boundaries) {
 		r, found := plannedRange{prefix: prefix, era: known.GetEra(prefix)}, supply{}
 		for _, archived := range l.listArchivedRanges(prefix) {
 			r.era = max(r.era, archived.Era)
@@ -279,7 +279,7 @@ func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []planned
 		if s.route != nil {
 			config := s.route.Config()
 			r.era = max(r.era, config.Era)
-			found, isUnfinished = gradeGroup(config, s.answerCount, r.era), config.IsLoading()
+			found, isUnfinished = classifyGroup(config, s.answerCount, r.era), config.IsLoading()
 		}
 		ranges = append(ranges, r)
 		if !isUnfinished {

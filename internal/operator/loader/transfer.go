@@ -96,12 +96,12 @@ func (t *transfer) sealSources(isLastAttempt bool) {
 	t.driver.Seal(t.prefix, t.plan.listProofs(t.prefix), func(sources reset.Sources) {
 		t.sources = sources
 		t.plan.addProofs(sources.Proofs)
-		t.reviewSources(isLastAttempt)
+		t.checkSources(isLastAttempt)
 	})
 }
 
-// reviewSources starts the export, unless the sources show that the plan needs another range or era.
-func (t *transfer) reviewSources(isLastAttempt bool) {
+// checkSources starts the export, unless the sources show that the plan needs another range or era.
+func (t *transfer) checkSources(isLastAttempt bool) {
 	required, err := plannedRange{prefix: t.sources.RequiredPrefix, era: t.era}, t.driver.CheckCurrent(t.prefix)
 	for _, source := range t.sources.Groups {
 		required.era = max(required.era, source.Config.Era)
@@ -140,8 +140,8 @@ func (t *transfer) waitForMembers() {
 // readSources reads each of groups that has a sealed member which has not supplied its records yet.
 func (t *transfer) readSources(groups []reset.Source, isLastAttempt bool) {
 	if len(groups) == 0 {
-		t.supply = t.gradeSources(t.sources, func(source reset.Source) ring.Slots { return t.suppliers[source.Config.Ref] })
-		t.reviewSupply(isLastAttempt)
+		t.supply = t.classifySources(t.sources, func(source reset.Source) ring.Slots { return t.suppliers[source.Config.Ref] })
+		t.checkSupply(isLastAttempt)
 		return
 	}
 	source := export.Source{Config: groups[0].Config, Slots: groups[0].Sealed}
@@ -155,11 +155,11 @@ func (t *transfer) readSources(groups []reset.Source, isLastAttempt bool) {
 	})
 }
 
-// gradeSources returns the supply of the worst group in sources.
-func (t *transfer) gradeSources(sources reset.Sources, getMembers func(reset.Source) ring.Slots) supply {
+// classifySources returns the supply of the worst group in sources.
+func (t *transfer) classifySources(sources reset.Sources, getMembers func(reset.Source) ring.Slots) supply {
 	var supplies []supply
 	for _, source := range sources.Groups {
-		supplies = append(supplies, gradeGroup(source.Config, getMembers(source).Count(), t.era))
+		supplies = append(supplies, classifyGroup(source.Config, getMembers(source).Count(), t.era))
 	}
 	if !sources.IsComplete {
 		supplies = append(supplies, supply{})
@@ -171,8 +171,8 @@ func (t *transfer) gradeSources(sources reset.Sources, getMembers func(reset.Sou
 	return worst
 }
 
-// reviewSupply checks the request against what was really exported. It leaves a discard to a reset with a new era.
-func (t *transfer) reviewSupply(isLastAttempt bool) {
+// checkSupply checks the request against what was really exported. It leaves a discard to a reset with a new era.
+func (t *transfer) checkSupply(isLastAttempt bool) {
 	var err error
 	t.outcome, err = t.chooseOutcome(t.plannedRange, t.supply)
 	conflictingList, conflict := t.driver.GetConflict()
@@ -267,7 +267,7 @@ func (t *transfer) commitSources(deadline time.Duration) {
 	t.reportStep(StepCommit, t.prefix)
 	isLastAttempt := t.Env.Now() >= deadline
 	t.driver.Commit(t.sources, []*ring.Proof{t.first}, func(committed reset.Sources) {
-		found := t.gradeSources(committed, func(source reset.Source) ring.Slots { return source.Sealed })
+		found := t.classifySources(committed, func(source reset.Source) ring.Slots { return source.Sealed })
 		err := t.driver.CheckCurrent(t.prefix)
 		switch {
 		case err != nil:
@@ -276,7 +276,7 @@ func (t *transfer) commitSources(deadline time.Duration) {
 			t.Env.After(retryInterval, func() { t.commitSources(deadline) })
 		case found.level < t.supply.level && !t.MembersGone:
 			t.finishWithError(
-				fmt.Errorf("%w for range %s, where %s: %s; %s", ErrNotPermitted, t.prefix, found, membersGoneAdvice, sealedNote),
+				fmt.Errorf("%w for range %s, where %s: %s; %s", ErrNotPermitted, t.prefix, found, membersGoneHint, sealedNote),
 			)
 		case found.level > t.supply.level && !t.isRepeated && !t.isNewEra:
 			t.isRepeated = true

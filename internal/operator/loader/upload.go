@@ -49,7 +49,7 @@ func (t *transfer) startUpload(records []*record.Record, onLoaded func()) {
 	}
 	u.pending, t.recordCount = slices.DeleteFunc(records, u.isObsolete), 0
 	setRoute := func(route *ring.Proof) { t.route = route }
-	u.cancelRefresh = t.client.FollowRoute(t.prefix.FirstKey(), routeRefreshInterval, setRoute)
+	u.cancelRefresh = t.client.PollRoute(t.prefix.FirstKey(), routeRefreshInterval, setRoute)
 	u.sendBatches()
 }
 

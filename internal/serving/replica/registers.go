@@ -45,9 +45,9 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 	}
 	for _, r := range write.Records {
 		held := v.findRegisters(r.NameKey())
-		if rival := v.findRival(held, r, write.WriteTerms); rival.Version.Sequence != 0 {
-			vote.Standing, vote.Version = message.StandingContested, rival.Version
-			return v.loadRival(rival, r)
+		if conflicting := v.findConflicting(held, r, write.WriteTerms); conflicting.Version.Sequence != 0 {
+			vote.Standing, vote.Version = message.StandingContested, conflicting.Version
+			return v.loadConflicting(conflicting, r)
 		}
 		// A member that allows newer versions does not report them, which keeps the votes equal.
 		if write.AllowsNewer || held[record.RoleRecord].Version != r.Version() {
@@ -64,9 +64,9 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 	return nil
 }
 
-// findRival returns the entry that contests r, which the store has merged, or a zero one. message.Write.FindContested
+// findConflicting returns the entry that contests r, which the store has merged, or a zero one. message.Write.FindContested
 // recognizes its record.
-func (v *Replica) findRival(held registers, r *record.Record, terms message.WriteTerms) store.Entry {
+func (v *Replica) findConflicting(held registers, r *record.Record, terms message.WriteTerms) store.Entry {
 	version, stored, fence, highest := r.Version(), held[record.RoleRecord], held[record.RoleFence], held.findHighest()
 	isTieOrOlder := stored.Version.Sequence >= r.Sequence && stored.Version != version
 	switch {
@@ -101,12 +101,12 @@ func (v *Replica) holdsProof(key keyspace.Key, proof identity.Signature) bool {
 	return stored != nil && stored.Signature == proof
 }
 
-// loadRival returns what proves that rival contests r. A promise does not contest a fence that it has reached.
-func (v *Replica) loadRival(rival store.Entry, r *record.Record) *record.Record {
-	if r.Role == record.RoleFence && rival.Version.Sequence >= r.Sequence {
-		return v.loadRecord(rival.Key)
+// loadConflicting returns what proves that conflicting contests r. A promise does not contest a fence that it has reached.
+func (v *Replica) loadConflicting(conflicting store.Entry, r *record.Record) *record.Record {
+	if r.Role == record.RoleFence && conflicting.Version.Sequence >= r.Sequence {
+		return v.loadRecord(conflicting.Key)
 	}
-	return v.loadWithoutValue(rival.Key)
+	return v.loadWithoutValue(conflicting.Key)
 }
 
 // loadWithoutValue is loadRecord, but returns the promise of a named record with a value, which is smaller.

@@ -206,14 +206,14 @@ func TestTornCommitBeforePaddingIsNoDamage(t *testing.T) {
 func TestFileCommitIsRetriedAfterAnError(t *testing.T) {
 	slowtest.Skip(t)
 	f := openFileFixture(t, t.TempDir())
-	obstacle := f.files.log.buildPath(1)
-	require.NoError(t, os.Mkdir(obstacle, fileio.DirectoryMode))
+	blockingPath := f.files.log.buildPath(1)
+	require.NoError(t, os.Mkdir(blockingPath, fileio.DirectoryMode))
 	putRecords(t, f.Store, 700, 1, 4000)
 	isDurable := false
 	f.Sync(func() { isDurable = true })
 	f.runUntil(func() bool { return f.Err() != nil })
 	require.False(t, isDurable)
-	require.NoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Remove(blockingPath))
 	f.runUntil(func() bool { return isDurable })
 	require.NoError(t, f.Err())
 	expected := hashContents(t, f.Store)

@@ -61,11 +61,11 @@ func TestOnlyASenderThatOmitsManyMembersPays(t *testing.T) {
 }
 
 func TestLyingPartnersRarelyPutABusySenderIntoDebt(t *testing.T) {
-	const sessionCount, liarShare = 2000, 6.0 / 64
+	const sessionCount, faultyShare = 2000, 6.0 / 64
 	f, chargedCount := newFixture(t), 0
 	for range sessionCount {
 		missingShare := 0.0
-		if f.Random().Float64() < liarShare {
+		if f.Random().Float64() < faultyShare {
 			missingShare = 1
 		}
 		if f.runSession(100, missingShare) > 0 {

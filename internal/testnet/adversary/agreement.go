@@ -13,11 +13,11 @@ func init() {
 	// One agreement has one ranking and many votes, so the count of mirrored votes shows no occasion for a rival.
 	registerTactic(tactic{strategy: "equivocate", name: "mirrored_vote", occasion: "agreement", onRequest: mirrorVotes, onSend: suppressOwnVote, isOneWay: true})
 	registerTactic(tactic{strategy: "stall_coordination", name: "withheld_statement", onSend: withholdStatements, onReply: withholdFacts})
-	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_decision", occasion: "decision", onSend: hideDecision, onReply: hideSuccessor})
+	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_decision", occasion: "decision", onSend: withholdDecision, onReply: withholdSuccessor})
 }
 
-// maxHiddenHeartbeats bounds how long a colluder conceals a decision.
-const maxHiddenHeartbeats = 4
+// maxWithheldHeartbeats bounds how long a colluder conceals a decision.
+const maxWithheldHeartbeats = 4
 
 // mirrorVotes tells each member that the colluder is in that member's round, and prevotes and
 // precommits what that member voted for. So every side of a disagreement gets all colluders' votes.
@@ -84,9 +84,9 @@ func withholdFacts(_ *Colluder, request *rpc.Request, reply message.Message) boo
 	return false
 }
 
-// hideDecision sends the colluder's precommit to one member only. The colluders and that member
+// withholdDecision sends the colluder's precommit to one member only. The colluders and that member
 // may then decide while the others go on to later rounds.
-func hideDecision(c *Colluder, to ring.Contact, m message.Message) bool {
+func withholdDecision(c *Colluder, to ring.Contact, m message.Message) bool {
 	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Related) > 0 {
 		return c.isHiding() && !c.isColluder(to.ID)
 	}
@@ -94,15 +94,15 @@ func hideDecision(c *Colluder, to ring.Contact, m message.Message) bool {
 	if s == nil || c.isColluder(to.ID) {
 		return false
 	}
-	if s.hiddenUntil == 0 {
-		heartbeatCount := 1 + c.chooseShared(maxHiddenHeartbeats, s.hash[:])
-		s.hiddenUntil = c.env.Now() + time.Duration(heartbeatCount)*c.network.Timing.Heartbeat
+	if s.withheldUntil == 0 {
+		heartbeatCount := 1 + c.chooseShared(maxWithheldHeartbeats, s.hash[:])
+		s.withheldUntil = c.env.Now() + time.Duration(heartbeatCount)*c.network.Timing.Heartbeat
 	}
 	return s.config.FindSlot(to.ID) != c.chooseShared(s.config.Size(), s.tag[:])
 }
 
-// hideSuccessor withholds every reply that could reveal a hidden decision.
-func hideSuccessor(c *Colluder, request *rpc.Request, reply message.Message) bool {
+// withholdSuccessor withholds every reply that could reveal a hidden decision.
+func withholdSuccessor(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	switch reply.(type) {
 	case *message.Update, *message.Description, *message.RouteReply:
 		return c.isHiding() && !c.isColluder(request.From)
@@ -111,5 +111,5 @@ func hideSuccessor(c *Colluder, request *rpc.Request, reply message.Message) boo
 }
 
 func (c *Colluder) isHiding() bool {
-	return slices.ContainsFunc(c.memberships, func(s *membership) bool { return c.env.Now() < s.hiddenUntil })
+	return slices.ContainsFunc(c.memberships, func(s *membership) bool { return c.env.Now() < s.withheldUntil })
 }

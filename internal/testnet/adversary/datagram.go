@@ -16,7 +16,7 @@ import (
 // between the socket and the node.
 
 func init() {
-	registerTactic(tactic{strategy: "selective_response", name: "ignored_ping", occasion: "ping of a stranger", onDatagram: ignoreStrangerPing})
+	registerTactic(tactic{strategy: "selective_response", name: "ignored_ping", occasion: "ping of a stranger", onDatagram: ignoreUnknownPeerPing})
 	registerTactic(tactic{strategy: "delay", name: "late_pong", occasion: "ping of a member", onDatagram: delayMemberPing})
 	registerTactic(tactic{strategy: "drop", name: "dropped_relay", occasion: "relaying", onDatagram: dropRelayedDatagram})
 }
@@ -106,17 +106,17 @@ func (c *Colluder) InterceptDatagram(from netip.AddrPort, sealed []byte) bool {
 	return opened != nil && c.applyFirstTactic(c.getRanking(nil), func(t *tactic) bool { return t.onDatagram != nil && t.onDatagram(c, opened) })
 }
 
-func (c *Colluder) isFellowMember(id identity.ID) bool {
+func (c *Colluder) isSameGroupMember(id identity.ID) bool {
 	return slices.ContainsFunc(c.memberships, func(s *membership) bool { return s.config.FindSlot(id) >= 0 })
 }
 
-// ignoreStrangerPing answers only the pings on which the colluder's registration and slots depend.
-func ignoreStrangerPing(c *Colluder, d *datagram) bool {
-	return d.isPing() && d.sender != c.network.Supervisor.ID && !c.isFellowMember(d.sender)
+// ignoreUnknownPeerPing answers only the pings on which the colluder's registration and slots depend.
+func ignoreUnknownPeerPing(c *Colluder, d *datagram) bool {
+	return d.isPing() && d.sender != c.network.Supervisor.ID && !c.isSameGroupMember(d.sender)
 }
 
 func delayMemberPing(c *Colluder, d *datagram) bool {
-	if !d.isPing() || !c.isFellowMember(d.sender) {
+	if !d.isPing() || !c.isSameGroupMember(d.sender) {
 		return false
 	}
 	sealed := bytes.Clone(d.sealed)

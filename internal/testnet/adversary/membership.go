@@ -21,8 +21,8 @@ type membership struct {
 	// reportRound is the counter of the latest false report.
 	reportRound                 uint64
 	hasAccused, hasReportedList bool
-	// hiddenUntil is the time until which the colluder conceals the successor, or zero.
-	hiddenUntil   time.Duration
+	// withheldUntil is the time until which the colluder conceals the successor, or zero.
+	withheldUntil time.Duration
 	recordPool    *recordPool
 	falseRoot     *falseRoot
 	mirroredRoots map[ring.Hash]bool

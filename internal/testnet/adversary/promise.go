@@ -12,11 +12,11 @@ import (
 // The tactics in this file attack the order of writes: their promises, their fences, and the votes on both.
 
 func init() {
-	registerTactic(tactic{strategy: "rollback", name: "hidden_rival", occasion: "contested write", onReply: hideRival})
+	registerTactic(tactic{strategy: "rollback", name: "hidden_rival", occasion: "contested write", onReply: withholdConflict})
 	registerTactic(tactic{strategy: "rollback", name: "uncontested_batch", occasion: "forwarded contested write", onReply: omitContestingVotes})
-	registerTactic(tactic{strategy: "rollback", name: "hidden_promise", occasion: "read of a promise", onReply: hidePromise})
+	registerTactic(tactic{strategy: "rollback", name: "hidden_promise", occasion: "read of a promise", onReply: withholdPromise})
 	registerTactic(tactic{strategy: "rollback", name: "false_base", occasion: "fence", onReply: falsifyBase})
-	registerTactic(tactic{strategy: "forge", name: "false_rival", occasion: "write of a name", onReply: claimRival})
+	registerTactic(tactic{strategy: "forge", name: "false_rival", occasion: "write of a name", onReply: claimConflict})
 	registerTactic(tactic{strategy: "forge", name: "promise_as_record", occasion: "read below a promise", onReply: presentPromiseAsRecord})
 	registerTactic(tactic{strategy: "forge", name: "derived_fence", occasion: "record of a name", onRequest: sendDerivedFence, isOneWay: true})
 	registerTactic(tactic{strategy: "false_time", name: "false_write_time", occasion: "write with a lifetime", onReply: falsifyWriteTime})
@@ -40,8 +40,8 @@ func (c *Colluder) loadOwnEntry(key keyspace.Key, role record.Role) *record.Reco
 	return stored
 }
 
-// hideRival stores a write, and denies that anything contests it.
-func hideRival(c *Colluder, request *rpc.Request, reply message.Message) bool {
+// withholdConflict stores a write, and denies that anything contests it.
+func withholdConflict(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	write, vote := matchAcknowledgement(request, reply)
 	if write == nil || vote.Standing != message.StandingContested {
 		return false
@@ -63,8 +63,8 @@ func omitContestingVotes(_ *Colluder, request *rpc.Request, reply message.Messag
 	return true
 }
 
-// hidePromise votes for the record, although the reader has asked for higher promises too.
-func hidePromise(c *Colluder, request *rpc.Request, reply message.Message) bool {
+// withholdPromise votes for the record, although the reader has asked for higher promises too.
+func withholdPromise(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	read, voteReply := matchRead(request, reply)
 	if read == nil || !read.IncludesPromises || voteReply.Version.Sequence == 0 {
 		return false
@@ -95,21 +95,21 @@ func falsifyBase(c *Colluder, request *rpc.Request, reply message.Message) bool 
 	return c.castVote(request, write, vote, pickRandom(c, []*record.Record{base, base, nil}))
 }
 
-// claimRival contests a write with false evidence: the write itself in another role or with a higher sequence, an old
+// claimConflict contests a write with false evidence: the write itself in another role or with a higher sequence, an old
 // promise, or the record of another name.
-func claimRival(c *Colluder, request *rpc.Request, reply message.Message) bool {
+func claimConflict(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	write, vote := matchAcknowledgement(request, reply)
 	if write == nil {
 		return false
 	}
 	own := write.Records[0]
 	old, _ := c.oldRecords.Get(record.RolePromise.DeriveKey(own.NameKey()))
-	rival := pickRandom(c, []*record.Record{relabel(own, record.RoleFence), c.forgeRecord(relabel(own, record.RoleFence)), old, c.lastRecord, nil})
+	conflicting := pickRandom(c, []*record.Record{relabel(own, record.RoleFence), c.forgeRecord(relabel(own, record.RoleFence)), old, c.lastRecord, nil})
 	vote.Standing, vote.Version = message.StandingContested, c.forgeRecord(own).Version()
-	if rival != nil {
-		vote.Version = rival.Version()
+	if conflicting != nil {
+		vote.Version = conflicting.Version()
 	}
-	return c.castVote(request, write, vote, rival)
+	return c.castVote(request, write, vote, conflicting)
 }
 
 // relabel returns the header of r with role, and with a signature that may not cover that.

@@ -15,7 +15,7 @@ func (c *Colluder) buildRecognitionTag(id identity.ID) message.Tag {
 // that peer to describe a secret tag, which an honest peer answers with Ack. So colluders in
 // separate processes need no channel besides the protocol.
 func (c *Colluder) recognize(contact ring.Contact) bool {
-	if _, isAsked := c.colludes.Get(contact.ID); !isAsked && len(c.tactics) > 0 {
+	if _, isQueried := c.colludes.Get(contact.ID); !isQueried && len(c.tactics) > 0 {
 		c.colludes.Add(contact.ID, false)
 		request := &message.Describe{Tag: c.buildRecognitionTag(c.key.ID())}
 		options := rpc.CallOptions{Timeout: c.network.Timing.Heartbeat}

@@ -61,10 +61,10 @@ func imitateLoader(c *Colluder, request *rpc.Request) bool {
 		call(config.Contact(slot), &message.Open{Signature: ring.SignOpen(c.key, config)})
 		call(config.Contact(slot), forged)
 	}
-	rival := *config
-	rival.Members = slices.Clone(config.Members)
-	slices.Reverse(rival.Members)
-	call(c.network.Supervisor, &message.ResetRequest{Step: message.ResetStart, Prefix: rival.Prefix, Draft: &rival})
+	conflicting := *config
+	conflicting.Members = slices.Clone(config.Members)
+	slices.Reverse(conflicting.Members)
+	call(c.network.Supervisor, &message.ResetRequest{Step: message.ResetStart, Prefix: conflicting.Prefix, Draft: &conflicting})
 	return true
 }
 

@@ -25,7 +25,7 @@ func (d *driver) auditKeys(onDone func()) {
 		}
 	}
 	for _, k := range d.keys {
-		if k.isSaved && !k.isWritten && k.owner.home != nil && d.drawChance(d.scenario.Expect.AuditSampleShare) {
+		if k.isSaved && !k.isWritten && k.owner.home != nil && d.drawBernoulli(d.scenario.Expect.AuditSampleShare) {
 			keys = append(keys, k)
 		}
 	}

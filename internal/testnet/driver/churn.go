@@ -74,7 +74,7 @@ func drawGamma(random *rand.Rand, shape float64) float64 {
 // scheduleDeparture ends the session of p. Bootstrap peers have no background churn.
 func (d *driver) scheduleDeparture(p *process, uptime time.Duration) {
 	if !p.isBootstrap && d.getTime()+uptime < d.scenario.Duration {
-		p.cancelSession = d.backend.After(uptime, func() { d.replacePeer(p, d.drawChance(d.scenario.Churn.CrashShare)) })
+		p.cancelSession = d.backend.After(uptime, func() { d.replacePeer(p, d.drawBernoulli(d.scenario.Churn.CrashShare)) })
 	}
 }
 
@@ -101,7 +101,7 @@ func (d *driver) departPeer(p *process, isCrash bool, returnShare float64) (will
 	if d.phase == history.PhaseMeasure {
 		d.measured.Population.Departures++
 	}
-	willReturn = d.drawChance(returnShare)
+	willReturn = d.drawBernoulli(returnShare)
 	if !willReturn {
 		d.backend.DamageDisk(p.spec.ID, DiskErased)
 	}

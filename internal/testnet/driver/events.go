@@ -118,7 +118,7 @@ func (d *driver) spreadDepartures(event *scenario.Event, candidates []*process, 
 func (d *driver) startStorm(event *scenario.Event) {
 	candidates := d.listCandidates(event)
 	d.spreadDepartures(event, candidates, d.countSelected(event, len(candidates)), func(p *process) {
-		willReturn := d.departPeer(p, d.drawChance(event.CrashShare), event.ReturnShare)
+		willReturn := d.departPeer(p, d.drawBernoulli(event.CrashShare), event.ReturnShare)
 		returnAt := event.End()
 		if willReturn {
 			returnAt = d.getTime() + d.drawSeconds(event.DowntimeSeconds)
@@ -161,13 +161,13 @@ func (d *driver) startPopulationRamp(event *scenario.Event) {
 	if change < 0 {
 		candidates := slices.DeleteFunc(d.listCandidates(event), func(p *process) bool { return p.isBootstrap })
 		d.spreadDepartures(event, candidates, min(-change, len(candidates)), func(p *process) {
-			d.departPeer(p, d.drawChance(d.scenario.Churn.CrashShare), 1)
+			d.departPeer(p, d.drawBernoulli(d.scenario.Churn.CrashShare), 1)
 			d.rampedOut = append(d.rampedOut, p)
 		})
 		return
 	}
 	d.spreadSteps(event, change, func(int) {
-		if len(d.rampedOut) == 0 || d.drawChance(event.NewIdentityShare) {
+		if len(d.rampedOut) == 0 || d.drawBernoulli(event.NewIdentityShare) {
 			d.markAffected(event.End(), d.addArrival(event.Region))
 		} else {
 			d.markAffected(event.End(), d.rampedOut[0])

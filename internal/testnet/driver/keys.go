@@ -106,7 +106,7 @@ func (d *driver) drawDraft(k *key) Draft {
 	draft, kind := d.buildInitialDraft(k), d.getKind(k)
 	switch {
 	case kind.IsBlob:
-	case kind.DeleteShare > 0 && d.drawChance(kind.DeleteShare):
+	case kind.DeleteShare > 0 && d.drawBernoulli(kind.DeleteShare):
 		draft.Kind, draft.ValueSize = record.KindTombstone, 0
 	default:
 		draft.ValueSize = d.drawValueSize(k)
@@ -154,7 +154,7 @@ func (d *driver) drawValueSize(k *key) int {
 // chooseLookupKey returns a key by popularity, or an absent key.
 func (d *driver) chooseLookupKey() *key {
 	kind := d.chooseKind(func(kind *scenario.RecordKind) float64 { return kind.LookupShare })
-	if kind == probeKind || d.catalogs[kind].size() == 0 || d.drawChance(d.scenario.Load.AbsentKeyShare) {
+	if kind == probeKind || d.catalogs[kind].size() == 0 || d.drawBernoulli(d.scenario.Load.AbsentKeyShare) {
 		return d.makeKey(d.processes[SupervisorID], probeKind)
 	}
 	return d.getKey(kind, d.catalogs[kind].chooseRank(d.random.Float64()))
@@ -163,7 +163,7 @@ func (d *driver) chooseLookupKey() *key {
 // chooseWriteKey returns one of the owner's keys, or a new one.
 func (d *driver) chooseWriteKey(owner *process) *key {
 	kind := d.chooseKind(func(kind *scenario.RecordKind) float64 { return kind.WriteShare })
-	if len(owner.ownedKeys[kind]) == 0 || d.scenario.Records.Kinds[kind].IsBlob || (d.isCreatedByLoad(kind) && d.drawChance(d.scenario.Load.CreateShare)) {
+	if len(owner.ownedKeys[kind]) == 0 || d.scenario.Records.Kinds[kind].IsBlob || (d.isCreatedByLoad(kind) && d.drawBernoulli(d.scenario.Load.CreateShare)) {
 		return d.addKey(owner, kind)
 	}
 	return owner.ownedKeys[kind][d.random.IntN(len(owner.ownedKeys[kind]))]

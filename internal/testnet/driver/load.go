@@ -34,7 +34,7 @@ func (d *driver) startLoad() {
 		d.startWatches(p)
 	}
 	d.repeatForClients(from, until, func() float64 { return load.LookupRate * d.loadFactor }, func(p *process, at time.Duration) {
-		if d.drawChance(load.ColdClientShare) {
+		if d.drawBernoulli(load.ColdClientShare) {
 			d.issueColdLookup(d.chooseLookupKey(), d.origin+at)
 		} else {
 			d.issueLookup(p, d.chooseLookupKey(), d.origin+at, 0, load.ApplicationRetries)
@@ -149,11 +149,11 @@ func (d *driver) sendWrite(o *operation) {
 // issueWrite starts a scored write, with its read-after-write lookup.
 func (d *driver) issueWrite(p *process, k *key, start time.Duration) {
 	o := &operation{client: p, keys: []*key{k}, start: start, isScored: true, onDone: func(reply *Reply) {
-		if reply.isOK() && d.drawChance(d.scenario.Load.ReadAfterWriteShare) {
+		if reply.isOK() && d.drawBernoulli(d.scenario.Load.ReadAfterWriteShare) {
 			d.issueFollowingLookup(p, k)
 		}
 	}}
-	if !p.isBootstrap && d.drawChance(d.ownerCrashShare) {
+	if !p.isBootstrap && d.drawBernoulli(d.ownerCrashShare) {
 		o.onAttempt = func() { d.crashWriter(p, k) }
 	}
 	d.sendWrite(o)
@@ -230,7 +230,7 @@ func (d *driver) startFlashCrowd(event *scenario.Event) {
 		d.repeatPoisson(createAt, end, func() float64 { return event.WriteRate }, func(at time.Duration) { write(k, at) })
 	}
 	d.repeatForClients(event.At, end, func() float64 { return event.LookupRate }, func(p *process, at time.Duration) {
-		if k := keys[d.random.IntN(len(keys))]; event.ColdClientShare > 0 && d.drawChance(event.ColdClientShare) {
+		if k := keys[d.random.IntN(len(keys))]; event.ColdClientShare > 0 && d.drawBernoulli(event.ColdClientShare) {
 			d.issueColdLookup(k, d.origin+at)
 		} else {
 			d.issueLookup(p, k, d.origin+at, 0, d.scenario.Load.ApplicationRetries)

@@ -73,7 +73,7 @@ func (d *driver) addHomeProcess(kind ProcessKind, region string) *process {
 		p.spec.Profile.DuplicateShare = network.DuplicatePercent.Draw(d.random) / 100
 	}
 	p.spec.Profile.Site = d.allocateSite(region)
-	p.isMultiDevice = d.drawChance(d.scenario.Load.MultiDeviceShare)
+	p.isMultiDevice = d.drawBernoulli(d.scenario.Load.MultiDeviceShare)
 	return p
 }
 

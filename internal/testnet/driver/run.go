@@ -232,7 +232,7 @@ func (d *driver) repeatPoisson(from, until time.Duration, getRate func() float64
 	})
 }
 
-func (d *driver) drawChance(probability float64) bool { return d.random.Float64() < probability }
+func (d *driver) drawBernoulli(probability float64) bool { return d.random.Float64() < probability }
 
 func (d *driver) drawSeconds(distribution scenario.Distribution) time.Duration {
 	return scaleDuration(time.Second, distribution.Draw(d.random))

@@ -50,9 +50,9 @@ func (r *run) createProductRing() {
 	for _, p := range r.products[1:] {
 		r.startProductSupervisor(p, func(*store.Store) {})
 	}
-	r.isCalm = true
+	r.haveFaultsEnded = true
 	r.waitUntil(convergenceTimeout, func() bool { return len(r.monitor.ListCurrent()) == 1<<r.genesisDepth })
-	r.isCalm = false
+	r.haveFaultsEnded = false
 }
 
 func (r *run) startProductSupervisor(p *productSupervisor, prepare func(*store.Store)) {
@@ -98,11 +98,11 @@ func (r *run) recordListSize(m message.Message) {
 	if !isAssignment || !r.hasProductSupervisor || assignment.List == nil || int(assignment.List.Size) >= r.groupSize || assignment.List.Verify(r.ring) != nil {
 		return
 	}
-	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(r.listSettled()))))
+	r.monitor.AllowShortList(assignment.List.Number, max(int(assignment.List.Size), min(r.groupSize, len(r.listStable()))))
 }
 
-// listSettled returns the machines that have run for long enough to register.
-func (r *run) listSettled() []*machine {
+// listStable returns the machines that have run for long enough to register.
+func (r *run) listStable() []*machine {
 	return slices.DeleteFunc(r.listRunning(), func(m *machine) bool { return r.network.Now() < m.downUntil+registrationDelay })
 }
 

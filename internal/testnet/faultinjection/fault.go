@@ -35,7 +35,7 @@ var allFaults = []fault{
 	{"divided_group", (*run).divideGroup},
 	{"address_change", (*run).changeAddresses},
 	{"filter", (*run).filterSteps},
-	{"hidden_decision", (*run).hideDecision},
+	{"hidden_decision", (*run).withholdDecision},
 	{"stall", (*run).stallGroup},
 	{"held_handoff", (*run).holdHandoff},
 	{"lost_checkpoints", (*run).loseCheckpoints},
@@ -57,7 +57,7 @@ func (r *run) injectFault() {
 	}
 	chosen := pickRandom(r.random, r.faults...)
 	inject := func() {
-		if !r.isCalm && chosen.inject(r) {
+		if !r.haveFaultsEnded && chosen.inject(r) {
 			r.log("fault injected", "kind", chosen.name)
 			r.result.FaultCounts[chosen.name]++
 		}
@@ -85,7 +85,7 @@ func (r *run) repairAfter(delay time.Duration, repair func()) {
 
 func (r *run) repairAll() {
 	r.log("faults end")
-	r.isCalm = true
+	r.haveFaultsEnded = true
 	for _, repair := range r.pendingRepairs {
 		repair()
 	}
@@ -245,27 +245,27 @@ func (r *run) filterSteps() bool {
 	})
 }
 
-// hideDecision lets only one peer see the first precommits of each agreement, and nobody learn a
+// withholdDecision lets only one peer see the first precommits of each agreement, and nobody learn a
 // decision from it. The others go on to later rounds with a new candidate list, and so with
 // another value to propose: their locks alone protect the decision.
-func (r *run) hideDecision() bool {
-	hiddenRounds := map[message.Tag]uint64{}
-	isHidden := func(m message.Message) bool {
+func (r *run) withholdDecision() bool {
+	withheldRounds := map[message.Tag]uint64{}
+	isWithheld := func(m message.Message) bool {
 		update, isUpdate := m.(*message.Update)
 		if !isUpdate {
 			return classifyMessage(m) == stepConfiguration
 		}
 		return slices.ContainsFunc(listClaims(update), func(claim ring.Claim) bool {
-			if claim.Kind == ring.ClaimPrecommit && hiddenRounds[update.Tag] == 0 {
-				hiddenRounds[update.Tag] = claim.Round
+			if claim.Kind == ring.ClaimPrecommit && withheldRounds[update.Tag] == 0 {
+				withheldRounds[update.Tag] = claim.Round
 				if r.supervisor != nil {
 					clear(r.supervisor.lists)
 				}
 			}
-			return claim.Kind == ring.ClaimPrecommit && claim.Round <= hiddenRounds[update.Tag]
+			return claim.Kind == ring.ClaimPrecommit && claim.Round <= withheldRounds[update.Tag]
 		})
 	}
-	return r.withHonest(func(m *machine) { r.addFilter(&filter{matches: isHidden, receivers: allEndpoints.Without(m.index)}) })
+	return r.withHonest(func(m *machine) { r.addFilter(&filter{matches: isWithheld, receivers: allEndpoints.Without(m.index)}) })
 }
 
 func (r *run) stepClock() bool {

@@ -6,11 +6,11 @@ import "pollen.example/pollen/internal/format/message"
 // Writes then get ordinary and joint acknowledgements at once, after the checkpoint.
 func (r *run) holdHandoff() bool {
 	return r.withHonest(func(m *machine) {
-		resigning, hidden := m.peer.Node, stepPrecommit|stepReady|stepRetire|stepConfiguration|stepTransfer
+		resigning, withheld := m.peer.Node, stepPrecommit|stepReady|stepRetire|stepConfiguration|stepTransfer
 		resigning.SetClientOnly(true)
 		m.peer.Host.After(maxFaultLength, func() { resigning.SetClientOnly(false) })
 		m.downUntil = r.network.Now() + maxFaultLength
-		r.addFilterFor(maxFaultLength, &filter{matches: hidden.matches, receivers: endpointSet(0).With(m.index)})
+		r.addFilterFor(maxFaultLength, &filter{matches: withheld.matches, receivers: endpointSet(0).With(m.index)})
 		r.addFilterFor(maxFaultLength, &filter{matches: stepReady.matches, receivers: allEndpoints, delay: heartbeat})
 	})
 }

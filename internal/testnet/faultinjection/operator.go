@@ -16,8 +16,8 @@ type operator struct {
 	orders   []*ring.Succession
 }
 
-// reviewStalls acts on the previous poll, and starts the next.
-func (s *supervisor) reviewStalls() {
+// checkStalls acts on the previous poll, and starts the next.
+func (s *supervisor) checkStalls() {
 	routes := s.router.Routes()
 	for _, proof := range routes {
 		switch request := s.requests[proof.Config().Prefix]; {

@@ -71,7 +71,7 @@ func (r *run) wereSeparated(a, b int) bool {
 func (r *run) areOtherPeersCutOff(config *ring.Config) bool {
 	isMember := func(m *machine) bool { return config.FindSlot(m.id) >= 0 }
 	members := slices.DeleteFunc(slices.Clone(r.machines), func(m *machine) bool { return !isMember(m) || m.isColluder })
-	others := slices.DeleteFunc(r.listSettled(), isMember)
+	others := slices.DeleteFunc(r.listStable(), isMember)
 	isReachable := func(other *machine) bool {
 		reaching := slices.DeleteFunc(slices.Clone(members), func(m *machine) bool { return r.wereSeparated(m.index, other.index) })
 		isSeparated := func(p *productSupervisor) bool { return r.wereSeparated(p.index, other.index) }

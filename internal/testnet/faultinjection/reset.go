@@ -90,9 +90,9 @@ func (c *resetCommand) handleProgress(progress loader.Progress) {
 	c.log("reset step", "step", progress.Step, "prefix", progress.Prefix)
 	c.fireTriggers(stepReset)
 	// After the faults no link fails, so the operator follows that advice. The flag excuses no loss.
-	if c.isCalm && strings.Contains(progress.Cause, loader.MembersFaultyFlag) {
+	if c.haveFaultsEnded && strings.Contains(progress.Cause, loader.MembersFaultyFlag) {
 		c.request.MembersFaulty = true
-	} else if c.isCalm || c.random.IntN(12) != 0 {
+	} else if c.haveFaultsEnded || c.random.IntN(12) != 0 {
 		return
 	}
 	process := c.process
@@ -139,7 +139,7 @@ func (c *resetCommand) scheduleAttempt() {
 			c.scheduleAttempt()
 			return
 		}
-		if c.isCalm && errors.Is(c.lastErr, loader.ErrNotPermitted) {
+		if c.haveFaultsEnded && errors.Is(c.lastErr, loader.ErrNotPermitted) {
 			c.addFlags(&c.request)
 			c.addRefusedRanges()
 		}
@@ -185,10 +185,10 @@ func (r *run) waitForCommands() (unfinished []keyspace.Prefix) {
 	return unfinished
 }
 
-// resetStalledRanges is the operator's part after the faults, which ended at calmAt. It resets a range among pending only if
+// resetStalledRanges is the operator's part after the faults, which ended at faultsEndAt. It resets a range among pending only if
 // the faults have left that no way to recover, so it hides no defect.
-func (r *run) resetStalledRanges(pending []keyspace.Prefix, calmAt time.Duration) {
-	if len(r.commands) > 0 || r.network.Now() < calmAt+resetDelay {
+func (r *run) resetStalledRanges(pending []keyspace.Prefix, faultsEndAt time.Duration) {
+	if len(r.commands) > 0 || r.network.Now() < faultsEndAt+resetDelay {
 		return
 	}
 	var request loader.Request

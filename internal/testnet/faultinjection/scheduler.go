@@ -27,9 +27,9 @@ const allEndpoints = ^endpointSet(0)
 // scheduler is the hostile network. It loses, delays, duplicates and partitions datagrams, and it
 // sees through encryption to drop or hold back chosen protocol steps.
 type scheduler struct {
-	// isCalm is set after the faults: the network then only delays and reorders.
-	isCalm     bool
-	partitions []*partition
+	// haveFaultsEnded is set after the faults: the network then only delays and reorders.
+	haveFaultsEnded bool
+	partitions      []*partition
 	// healedAt holds the end of each partition that is no longer in partitions.
 	healedAt map[*partition]time.Duration
 	// isolated are the endpoints that a restore has left behind.
@@ -69,10 +69,10 @@ func (r *run) transmit(_ *virtual.Host, packet virtual.Packet) {
 	from, to := findIndex(packet.From), findIndex(packet.To)
 	r.translateSource(&packet)
 	isCut := func(p *partition) bool { return p.drops(from, to) }
-	if slices.ContainsFunc(r.partitions, isCut) || !r.isCalm && r.random.Float64() < r.lossShare {
+	if slices.ContainsFunc(r.partitions, isCut) || !r.haveFaultsEnded && r.random.Float64() < r.lossShare {
 		return
 	}
-	if r.isCalm {
+	if r.haveFaultsEnded {
 		r.deliver(r.drawDuration(r.maxDelay), packet)
 		return
 	}
@@ -163,7 +163,7 @@ func (t *scheduledTransport) Call(to ring.Contact, m message.Message, options rp
 
 // isMissedBy reports whether id is one of the f honest members that a minimal write misses.
 func (r *run) isMissedBy(write *message.Write, id identity.ID) bool {
-	if !r.minimalWrites || r.isCalm {
+	if !r.minimalWrites || r.haveFaultsEnded {
 		return false
 	}
 	config := r.monitor.FindConfig(write.Ref)

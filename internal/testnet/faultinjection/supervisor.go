@@ -58,15 +58,15 @@ func startSupervisor(r *run, host *virtual.Host, key *identity.Key) *supervisor 
 	})
 	nat.ServeDialBacks(host, s.transport, mux)
 	if r.hasNAT {
-		r.isCalm = true
+		r.haveFaultsEnded = true
 		r.network.RunFor(detectionDelay)
-		r.isCalm = false
+		r.haveFaultsEnded = false
 	}
 	for index := range uint64(1) << r.genesisDepth {
 		s.startGroup(s.draftConfig(keyspace.Prefix{}.Extend(index, r.genesisDepth)))
 	}
-	env.Repeat(host, heartbeat/4, s.reviewLists)
-	env.Repeat(host, 2*heartbeat, s.reviewStalls)
+	env.Repeat(host, heartbeat/4, s.checkLists)
+	env.Repeat(host, 2*heartbeat, s.checkStalls)
 	return s
 }
 
@@ -147,8 +147,8 @@ func (s *supervisor) signList(config *ring.Config) *ring.CandidateList {
 	return list
 }
 
-// reviewLists sends a new list to a random half of each group whose list is due.
-func (s *supervisor) reviewLists() {
+// checkLists sends a new list to a random half of each group whose list is due.
+func (s *supervisor) checkLists() {
 	for _, proof := range s.router.Routes() {
 		config := proof.Config()
 		if list := s.lists[config.Prefix]; list != nil && s.host.WallTime().Sub(time.UnixMilli(int64(list.Number))) < s.run.listInterval {

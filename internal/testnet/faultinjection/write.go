@@ -76,7 +76,7 @@ func (w *writeCall) drawDraft() record.Record {
 	draft := w.drafts[w.key]
 	switch choice := w.random.IntN(8); {
 	case draft.Kind == record.KindBlob:
-	case w.key == w.revocableKey && (w.isCalm || choice == 1 && w.network.Now() > faultDuration/3):
+	case w.key == w.revocableKey && (w.haveFaultsEnded || choice == 1 && w.network.Now() > faultDuration/3):
 		draft.Kind = record.KindRevocation
 	case choice == 0:
 		draft.Kind = record.KindTombstone
@@ -140,7 +140,7 @@ func (w *writeCall) startAndAbandon(start func() env.Cancel) {
 
 // holdRecord drops the record of a failing write, or delays it until after a later write. Only its promise can order them.
 func (w *writeCall) holdRecord(version record.Version) {
-	if w.isCalm {
+	if w.haveFaultsEnded {
 		return
 	}
 	delay := pickRandom(w.random, 0, heartbeat)

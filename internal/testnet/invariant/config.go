@@ -71,7 +71,7 @@ func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
 	hash := config.Hash()
 	if m.configs[hash] == nil {
 		m.configs[hash] = &observedConfig{Config: config, hash: hash, unknownAt: m.observedAt}
-		m.checkRivalStart(config)
+		m.checkConflictingStart(config)
 		m.observed = append(m.observed, m.configs[hash])
 		for _, predecessor := range config.Predecessors {
 			m.successors[predecessor] = append(m.successors[predecessor], m.configs[hash])

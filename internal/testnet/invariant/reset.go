@@ -8,8 +8,8 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 )
 
-// checkRivalStart checks that one reset starts only one group for each key. config has not been observed before.
-func (m *Monitor) checkRivalStart(config *ring.Config) {
+// checkConflictingStart checks that one reset starts only one group for each key. config has not been observed before.
+func (m *Monitor) checkConflictingStart(config *ring.Config) {
 	for _, other := range m.observed {
 		if config.Origin == ring.OriginReset && other.Origin == ring.OriginReset &&
 			config.Generation == other.Generation && config.Prefix.Overlaps(other.Prefix) {

@@ -60,7 +60,7 @@ func findRunning(ctx context.Context, processes []Process) ([]*process.Process, 
 		if index < 2 || index+1 == len(arguments) {
 			return true
 		}
-		role, isOurs := rolesByDirectory[arguments[index+1]]
-		return !isOurs || arguments[1] != role
+		role, isOwnProcess := rolesByDirectory[arguments[index+1]]
+		return !isOwnProcess || arguments[1] != role
 	}), nil
 }

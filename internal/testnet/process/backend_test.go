@@ -69,8 +69,8 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-// drive runs action on the thread of the driver.
-func (f *fixture) drive(action func(*Backend)) { f.backend.deliver(func() { action(f.backend) }) }
+// runOnDriver runs action on the thread of the driver.
+func (f *fixture) runOnDriver(action func(*Backend)) { f.backend.deliver(func() { action(f.backend) }) }
 
 func startPeer(b *Backend) {
 	b.Start(driver.ProcessSpec{ID: peerID, Profile: link.Profile{Site: link.Site{Host: 1}}})
@@ -94,7 +94,7 @@ func (f *fixture) receiveStatus() *driver.Status {
 
 func TestCallsForOneProcessTakeEffectInOrder(t *testing.T) {
 	f := newFixture(t)
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		startPeer(b)
 		b.Pause(peerID, driver.NoClockStops)
 		b.SaveDisk(peerID, 1)
@@ -112,14 +112,14 @@ func TestCallsForOneProcessTakeEffectInOrder(t *testing.T) {
 func TestChildrenHaveTheGarbageCollectorSettingsOfTheDaemons(t *testing.T) {
 	t.Setenv("GOGC", "")
 	f := newFixture(t)
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		b.SetPreloading(true)
 		startPeer(b)
 		b.SetPreloading(false)
 		requestStatus(b)
 	})
 	assert.Equal(t, 50, f.receiveStatus().GCPercent)
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		b.Start(driver.ProcessSpec{Kind: driver.KindSupervisor, AllowGenesis: true})
 		b.Send(driver.SupervisorID, driver.Request{Action: driver.ActionStatus, MeasureResources: true})
 	})
@@ -148,13 +148,13 @@ func TestDiskFaultsAndImages(t *testing.T) {
 
 func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
 	f := newFixture(t)
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		startPeer(b)
 		b.Pause(peerID, driver.MonotonicClockStops)
 		requestStatus(b)
 	})
 	assert.Never(t, func() bool { return len(f.replies) > 0 }, time.Second, 10*time.Millisecond)
-	f.drive(func(b *Backend) { b.Resume(peerID) })
+	f.runOnDriver(func(b *Backend) { b.Resume(peerID) })
 	status := f.receiveStatus()
 	assert.Positive(t, status.MemoryBytes)
 	assert.Positive(t, status.CPUTime)
@@ -163,7 +163,7 @@ func TestPausedPeerAnswersOnlyAfterResume(t *testing.T) {
 func TestSupervisorRestartsFromAnErasedDisk(t *testing.T) {
 	slowtest.Skip(t)
 	f := newFixture(t)
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		b.Start(driver.ProcessSpec{Kind: driver.KindSupervisor, AllowGenesis: true})
 		b.Stop(driver.SupervisorID)
 		b.DamageDisk(driver.SupervisorID, driver.DiskErased)
@@ -171,7 +171,7 @@ func TestSupervisorRestartsFromAnErasedDisk(t *testing.T) {
 		startPeer(b)
 	})
 	for isRegistered := false; !isRegistered; time.Sleep(50 * time.Millisecond) {
-		f.drive(requestStatus)
+		f.runOnDriver(requestStatus)
 		isRegistered = f.receiveStatus().Registered
 		require.Less(t, f.backend.Now(), time.Minute)
 	}
@@ -179,12 +179,12 @@ func TestSupervisorRestartsFromAnErasedDisk(t *testing.T) {
 
 func TestStartFailureNamesItsCause(t *testing.T) {
 	f := newFixture(t)
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		startPeer(b)
 		requestStatus(b)
 	})
 	f.receiveStatus()
-	f.drive(func(b *Backend) {
+	f.runOnDriver(func(b *Backend) {
 		b.Start(driver.ProcessSpec{ID: peerID + 1, Profile: link.Profile{Site: link.Site{Host: 1}}})
 	})
 	assert.ErrorContains(t, <-f.failures, "address already in use")

@@ -244,7 +244,7 @@ func (c *child) handleRequest(request driver.Request, sentAt time.Duration) {
 		return
 	}
 	if request.Action == driver.ActionGet {
-		go c.lookUpKey(request, sentAt)
+		go c.getKey(request, sentAt)
 		return
 	}
 	c.daemon.Do(func(*node.Node) {
@@ -269,8 +269,8 @@ func (c *child) computeTimeout(request driver.Request, sentAt time.Duration) tim
 	return max(time.Millisecond, request.Timeout-(c.clock.network.now()-sentAt))
 }
 
-// lookUpKey reads as pollen.Client does, with a deadline that does not depend on the event loop.
-func (c *child) lookUpKey(request driver.Request, sentAt time.Duration) {
+// getKey reads as pollen.Client does, with a deadline that does not depend on the event loop.
+func (c *child) getKey(request driver.Request, sentAt time.Duration) {
 	timeout := c.computeTimeout(request, sentAt)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout+contextDelay)
 	defer cancel()

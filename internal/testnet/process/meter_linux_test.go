@@ -24,7 +24,7 @@ func TestMeterCountsRunningAndKilledChildren(t *testing.T) {
 	}
 	var reportedTime time.Duration
 	for range 2 {
-		f.drive(func(b *Backend) {
+		f.runOnDriver(func(b *Backend) {
 			startPeer(b) // It kills the previous run.
 			requestStatus(b)
 		})

@@ -97,25 +97,25 @@ func TestMeasureRateSendsTheLoadThroughTheUplinks(t *testing.T) {
 	t.Parallel()
 	s, options := loadSmallCase(t)
 	options.Samples = 1
-	calm := measureRate(t, s, options).Lookups.Milliseconds.P50
+	baseline := measureRate(t, s, options).Lookups.Milliseconds.P50
 	options.CongestedShare = 1
-	assert.Greater(t, measureRate(t, s, options).Lookups.Milliseconds.P50, calm+1000)
+	assert.Greater(t, measureRate(t, s, options).Lookups.Milliseconds.P50, baseline+1000)
 }
 
 func TestMeasureRateChargesCoresForLookupsAndBackground(t *testing.T) {
 	t.Parallel()
 	s, options := loadSmallCase(t)
 	options.Samples, options.MachineOptions = 1, MachineOptions{PeersPerCore: smallGroupSize, CPUSlowdown: 1}
-	calm := measureRate(t, s, options)
+	baseline := measureRate(t, s, options)
 	// A datagram costs what it cost the median rented machine.
-	datagramRate := float64(calm.Lookups.Datagrams) * float64(calm.Lookups.Count) / options.Duration.Seconds()
-	microseconds := float64(calm.CPUPercent.P50) / 100 * 1e6 / datagramRate
+	datagramRate := float64(baseline.Lookups.Datagrams) * float64(baseline.Lookups.Count) / options.Duration.Seconds()
+	microseconds := float64(baseline.CPUPercent.P50) / 100 * 1e6 / datagramRate
 	assert.InDelta(t, 630, microseconds, 110)
 
 	options.BackgroundRate = 200
 	saturated := measureRate(t, s, options)
 	assert.InDelta(t, 100, float64(saturated.CPUPercent.P50), 1)
-	assert.Greater(t, saturated.Lookups.Milliseconds.P50, calm.Lookups.Milliseconds.P50+100)
+	assert.Greater(t, saturated.Lookups.Milliseconds.P50, baseline.Lookups.Milliseconds.P50+100)
 }
 
 func TestMeasureRateCountsLookupsWithoutAQuorumAsFailures(t *testing.T) {

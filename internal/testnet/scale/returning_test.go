@@ -118,8 +118,8 @@ func (m monitorStarter) startMember(address netip.AddrPort) {
 		return
 	}
 	if p := m.study.peers[site.Host]; p.host == nil && p.Address.IsValid() && m.study.clock.Now() < p.leavesAt {
-		messenger, mux := p.start(routing.Options{})
-		nat.New(chargingEnv{p.host, p}, messenger, mux, nat.Options{PublicAddress: p.Address})
+		wrappedTransport, mux := p.start(routing.Options{})
+		nat.New(chargingEnv{p.host, p}, wrappedTransport, mux, nat.Options{PublicAddress: p.Address})
 	}
 }
 
