@@ -66,6 +66,7 @@ type Client struct {
 	puts map[keyspace.Key]*putQueue
 	// ownSequences holds the latest sequence that the client has chosen for each key.
 	ownSequences *lru.Cache[keyspace.Key, uint64]
+	losses       *lru.Cache[keyspace.Key, losses]
 	// promiseSalt tells the fences of this client from those of another with an equal record. It is drawn at its first use.
 	promiseSalt      uint64
 	latestTimeSample timeSample
@@ -79,7 +80,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		env: e, transport: t, network: network, router: router, cache: newVersionCache(), ranker: router.Ranker(),
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
-		ownSequences: lru.New[keyspace.Key, uint64](maxOwnSequences), puts: map[keyspace.Key]*putQueue{},
+		ownSequences: lru.New[keyspace.Key, uint64](maxOwnSequences), losses: lru.New[keyspace.Key, losses](maxContendedKeys), puts: map[keyspace.Key]*putQueue{},
 		latestReads: map[keyspace.Key]*read{},
 	}
 	c.timeQueries.client = c

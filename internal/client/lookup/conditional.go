@@ -36,6 +36,9 @@ type conflictState struct {
 	// retryCount counts the failed attempts, and yieldCount those that maxYieldCount limits.
 	retryCount, yieldCount int
 	startedAt              time.Duration
+	// The write waits for the first reservation that it finds, which has reservedSequence, until reservedUntil.
+	reservedSequence uint64
+	reservedUntil    time.Duration
 }
 
 // readBase starts an attempt. It tests the condition first, so that a write whose condition fails leaves no fence.
@@ -57,10 +60,10 @@ func (w *keyWrite) readBase() {
 	}
 	w.conflicts.startedAt = c.env.Now()
 	cancelRead := c.Get(w.queue.key, options, func(found GetResult) {
-		if base = found; found.Err == nil {
-			found.Err = w.last.options.Condition(base)
+		base = found
+		if found.Err != nil || w.checkCondition(base) {
+			finishRead(found.Err)
 		}
-		finishRead(found.Err)
 	})
 	call := c.readHighest(w.queue.key, w.deadline, func(found *record.Record, err error) {
 		highest = found
@@ -80,7 +83,7 @@ func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
 		highest = base.Record
 	}
 	seen := getVersion(highest)
-	isNew := seen != state.highest
+	isNew := seen != state.highest && !w.isOwnReservation(seen)
 	areFencesSucceeding := highest != nil && highest.Role == record.RoleFence && baseVersion != state.base
 	state.highest, state.base, w.highestSequence = seen, baseVersion, seen.Sequence
 	if isNew && !areFencesSucceeding && state.retryCount > 0 {
@@ -93,7 +96,7 @@ func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
 	switch {
 	case w.last.owner == nil && w.isOutranked(base.Record, highest):
 		w.queue.finishWrite(newSupersededError(&w.last.draft, highest))
-	case yields && isNew && seen != baseVersion:
+	case w.awaitsReservation(baseVersion, highest) || yields && isNew && seen != baseVersion:
 		w.backOff()
 	case w.sign(extraStep):
 		terms := message.WriteTerms{Yields: yields, Seen: seen, Base: baseVersion, NeedsTime: !yields}
@@ -127,18 +130,26 @@ func (w *keyWrite) handleFence(result roundResult) {
 		w.conflicts.highest = w.signed.Version()
 		w.readBase()
 	case newer == nil:
+		w.client.losses.Remove(w.queue.key)
 		w.send()
 	case newer.ExpiresAt != 0 && result.time.time.IsZero() || newer.IsSignedByDevice():
 		// The condition needs to know whether the newer base has expired, or its device is revoked.
 		w.backOff()
 	default:
 		isExpired := newer.ExpiresAt != 0 && !isLiveAt(newer, result.time.median.Time)
-		if err := w.last.options.Condition(GetResult{Record: newer, Expired: isExpired}); err != nil {
-			w.queue.finishWrite(err)
-		} else {
+		if w.checkCondition(GetResult{Record: newer, Expired: isExpired}) {
 			w.send()
 		}
 	}
+}
+
+// checkCondition reports whether the condition holds for base, and otherwise ends w.
+func (w *keyWrite) checkCondition(base GetResult) bool {
+	err := w.last.options.Condition(base)
+	if err != nil {
+		w.failCondition(base.Record, err)
+	}
+	return err == nil
 }
 
 // checkFenceAge fails if the votes of last, which has accepted the record, prove nothing about the fence. Equal fences
