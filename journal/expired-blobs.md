@@ -20,7 +20,7 @@ That run takes 93 s, so the test keeps a fiftieth of the rate.
 I first had members answer the write of an obsolete blob with an error. That broke puts with a past expiry, which used to succeed. They now acknowledge it and store nothing, and a read gives "expired" as before.
 The client derives that from the address and the network time, so it says "expired" for a blob that never existed too.
 
-## Tombstones are still not bounded
+## Tombstones are still not forgotten
 
-Named records keep their headers, at the [cost and rate](tombstones.md) that they had. A hard cap would end as a range that refuses new keys for ever, and forgetting needs the four changes that are listed there.
+Named records keep their headers, at the [cost and rate](tombstones.md) that they had. Their [cap](tombstones.md#a-cap-after-all) ends as a range that refuses new names for ever, and forgetting needs the four changes that are listed there.
 What has changed is that an application can avoid them: messages are blobs or entries, an inbox drops its acknowledgements, and a deleted account drops its tombstones.

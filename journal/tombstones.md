@@ -47,3 +47,19 @@ The model has a counterexample without any one of these rules.
 Rule 4 changes recovery, which takes the union of its survivors. The model also leaves out three things. Signers of checkpoints and certificates accept entries that they lack, and would have to refuse
 those below the floor. Blobs and records signed offline have sequence numbers that are no timestamps, so rule 2 would refuse them, which breaks released programs. And clients and watches remember
 the tombstone as the lowest version that they may return. That is a change to every safety rule at once, and each mistake is a rollback. A record format with a signed creation time should come first.
+
+## A cap after all
+
+Forgetting is still not built, and only it or a cap bounds a copy: a new member needs every tombstone, so an index on disk would bound the memory and leave the traffic.
+Without a cap, a flood that pays for one key in 10 s adds 3 million headers to a range each year, until no handoff ends and its *saved* records are lost. Refusing new names is the smaller harm, and an operator can raise a cap with a release.
+
+So a range refuses new names at 2^20 headers, fences included. Blobs and inboxes, which free their space, are refused at twice that. Existing names stay writable and deletable. Ranges split at a sixteenth of it while peers have slots to spare.
+
+| For each slot, from the costs above (computed) | Before | At the cap |
+|---|--:|--:|
+| Memory | Unbounded | 105 MB |
+| One copy to a new member | Unbounded | 250 MB |
+| Mean upload at 0.4 copies an hour | Unbounded | 28 kB/s |
+
+Deleting the 262,144 live records adds a quarter. A writer who then gives every name a fence and an abandoned promise can triple it, and colluders add what they can [in a recovery](../README.md#known-issues).
+The price is the one for which the cap was rejected at first: the reference workload reaches it in about four years, with 16,384 ranges. `TestRangeAtItsHeaderCapRefusesOnlyNewNames` is the test.

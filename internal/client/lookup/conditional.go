@@ -50,7 +50,8 @@ func (w *keyWrite) readBase() {
 	var highest *record.Record
 	pendingCount := 2
 	finishRead := func(err error) {
-		if pendingCount--; err != nil {
+		pendingCount--
+		if err != nil {
 			w.queue.finishWrite(err)
 		} else if pendingCount == 0 && isFinal {
 			w.sendFinal()

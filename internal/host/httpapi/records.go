@@ -85,7 +85,8 @@ func formatETag(recordHash pollen.Hash) string { return `"` + recordHash.String(
 // with or without optionalPrefix.
 func matchETag(values []string, etag, optionalPrefix string) bool {
 	for tag := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if tag = strings.TrimPrefix(strings.TrimSpace(tag), optionalPrefix); tag == "*" || tag == etag {
+		tag = strings.TrimPrefix(strings.TrimSpace(tag), optionalPrefix)
+		if tag == "*" || tag == etag {
 			return true
 		}
 	}

@@ -61,7 +61,8 @@ func (w timeoutWriter) Write(data []byte) (writtenSize int, err error) {
 	for part := range slices.Chunk(data, sendBufferSize) {
 		w.setDeadline(time.Time{})
 		size, err := w.ResponseWriter.Write(part)
-		if writtenSize += size; err != nil {
+		writtenSize += size
+		if err != nil {
 			return writtenSize, err
 		}
 	}

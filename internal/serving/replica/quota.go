@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/lru"
@@ -37,6 +38,9 @@ const (
 type Limits struct {
 	// MaxRecordCount and MaxByteCount are the hard caps on live records, at which new keys are refused.
 	MaxRecordCount, MaxByteCount uint64
+	// MaxHeaderCount is the cap on tombstones, expired headers, promises and fences, at which new names are refused for good.
+	// It bounds the memory of a member and the size of a copy. Blobs and inboxes free their space, and get twice as much.
+	MaxHeaderCount uint64
 	// KeyRate limits the new keys of a range that exceeds those caps with its tombstones and expired headers.
 	KeyRate ratelimit.Rate
 	// FreeRate, in bytes per second, and FreeBurst, in bytes, are accepted without proof of
@@ -48,7 +52,7 @@ type Limits struct {
 // The burst admits a whole production range twice over.
 func DefaultLimits() Limits {
 	return Limits{
-		MaxRecordCount: 256 << 10, MaxByteCount: 256 << 20, FreeRate: 20 << 10, FreeBurst: 64 << 20,
+		MaxRecordCount: 256 << 10, MaxByteCount: 256 << 20, MaxHeaderCount: 1 << 20, FreeRate: 20 << 10, FreeBurst: 64 << 20,
 		KeyRate: ratelimit.Rate{Interval: 10 * time.Second, Burst: 2048},
 	}
 }
@@ -72,8 +76,8 @@ type quota struct {
 	buckets *lru.Cache[rateAccount, ratelimit.Bucket]
 }
 
-// computeFill returns the share of its cap that prefix has used. Headers stay for ever, so they count
-// only as far as the range has used its burst of new keys: they slow it down, but never fill it. A write of
+// computeFill returns the share of its cap that prefix has used. Up to their own cap, headers count
+// only as far as the range has used its burst of new keys: they only slow it down. A write of
 // newKeyCount keys needs room for all of them in the burst, or its debt would refuse the keys of others.
 // A name counts once, because only its first entry costs work.
 func (q *quota) computeFill(now time.Duration, s *store.Store, prefix keyspace.Prefix, newKeyCount int) float64 {
@@ -97,6 +101,17 @@ func (q *quota) chargeKeys(now time.Duration, s *store.Store, prefix keyspace.Pr
 	if fill > freeFill && delay > 0 {
 		q.addDelay(now, account, delay)
 	}
+}
+
+// exceedsHeaderCap reports whether planned adds a key to prefix that MaxHeaderCount forbids.
+func (q *quota) exceedsHeaderCap(s *store.Store, prefix keyspace.Prefix, planned change) bool {
+	entryCount, _ := s.Usage(prefix)
+	liveCount, _ := s.GetLiveUsage(prefix)
+	limit := q.limits.MaxHeaderCount
+	if !slices.ContainsFunc(planned.records, func(r *record.Record) bool { return r.Kind != record.KindBlob && !r.IsInInbox() }) {
+		limit *= 2
+	}
+	return planned.newKeyCount > 0 && entryCount-liveCount >= limit
 }
 
 // isRefusedAt reports whether a range at fill has no space for c.

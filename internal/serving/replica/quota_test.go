@@ -35,7 +35,7 @@ func TestFloodOfTombstonesLeavesOneNewKeyInEachInterval(t *testing.T) {
 	}
 }
 
-func TestHeadersLimitTheRateOfNewKeysButNeverFillARange(t *testing.T) {
+func TestHeadersLimitTheRateOfNewKeysButFillNoRangeBelowTheirCap(t *testing.T) {
 	f, limits := newFixture(t), DefaultLimits()
 	limits.MaxRecordCount, limits.MaxByteCount, limits.KeyRate.Burst = 64, 16<<10, 16
 	f.voter.SetLimits(limits)
@@ -59,6 +59,21 @@ func TestHeadersLimitTheRateOfNewKeysButNeverFillARange(t *testing.T) {
 	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(draft))
 	f.RunFor(2 * time.Duration(limits.KeyRate.Burst) * limits.KeyRate.Interval)
 	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(draft))
+}
+
+func TestRangeAtItsHeaderCapRefusesOnlyNewNames(t *testing.T) {
+	f, limits := newFixture(t), DefaultLimits()
+	limits.MaxHeaderCount = 64
+	f.voter.SetLimits(limits)
+	for index := range limits.MaxHeaderCount {
+		require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: fmt.Sprint(index), Sequence: 2, Kind: record.KindTombstone}))
+	}
+	f.RunFor(24 * time.Hour)
+	require.Equal(t, message.VoteFull, f.voteOnOtherOwner(record.Record{Name: "new", Sequence: 1}))
+	vote, _ := f.voteOn(f.buildPromise(f.signValue("new", 1), record.RolePromise), message.WriteTerms{})
+	require.Equal(t, message.VoteFull, vote.Status)
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Kind: record.KindBlob, Sequence: 1, Value: []byte("message")}))
+	require.Equal(t, message.VoteSaved, f.voteOnOtherOwner(record.Record{Name: "0", Sequence: 3, Value: []byte("reused")}))
 }
 
 func TestPromisesAndFencesOfExistingNamesDoNotTakeARangeToItsCap(t *testing.T) {

@@ -250,7 +250,7 @@ func (v *Replica) checkQuota(membership Membership, write *message.Write, planne
 		return message.VoteSaved, 0
 	}
 	fill := v.quota.computeFill(v.env.Now(), v.store, membership.Config.Prefix, planned.newKeyCount)
-	if planned.isRefusedAt(fill) {
+	if planned.isRefusedAt(fill) || v.quota.exceedsHeaderCap(v.store, membership.Config.Prefix, planned) {
 		return message.VoteFull, 0
 	}
 	bits := v.quota.computeWorkBits(v.env.Now(), membership.Config.Prefix, fill, planned)
