@@ -44,7 +44,7 @@ type sampleCommand struct {
 
 func (c *sampleCommand) Run() error {
 	output := json.NewEncoder(os.Stdout)
-	for at := time.Duration(0); at <= c.Duration; at += c.Interval {
+	for at := max(0, time.Since(c.Start).Truncate(c.Interval)); at <= c.Duration; at += c.Interval {
 		time.Sleep(time.Until(c.Start.Add(at)))
 		s := sample{At: roundToCentiseconds(time.Since(c.Start).Seconds())}
 		if err := s.readCounters(); err != nil {

@@ -73,15 +73,19 @@ func (o *Options) detectRestart() (isRestarted bool, err error) {
 	}
 }
 
-// rejoinRun starts the initial peers from their data directories, and continues the scenario at the present time.
+// rejoinRun starts the initial peers from their data directories, and continues the scenario once they run.
+// An application cannot begin a lookup before its peer has opened its store.
 func (d *driver) rejoinRun() {
 	d.logProgress("rejoining the run after a restart")
 	d.measured.RestartedMachines = []int{d.shard.Index}
 	d.finishPreload(preloadPhases, nil, func(at time.Duration) {
-		d.outages = append(d.outages, outage{at, d.backend.Now()})
-		for _, p := range d.processes[SupervisorID+1:] {
-			d.startProcess(p)
-		}
-		d.startWarmup(at)
+		peers := d.processes[SupervisorID+1:]
+		runWorkers(len(peers), len(peers), func(index int, next func()) {
+			d.startProcess(peers[index])
+			d.requireReply(peers[index], Request{Action: ActionStatus}, func(*Reply) { next() })
+		}, func() {
+			d.outages = append(d.outages, outage{at, d.backend.Now()})
+			d.startWarmup(at)
+		})
 	})
 }

@@ -20,7 +20,7 @@ func (d *driver) seedStores(onDone func()) {
 	peers := d.filterProcesses(func(p *process) bool { return p.status.Registered })
 	prefixesByPeer, draftsByPrefix := make([][]keyspace.Prefix, len(peers)), map[keyspace.Prefix][]Draft{}
 	listPrefixes := func(index int, next func()) {
-		d.sendSeedRequest(peers[index], Request{Action: ActionStatus}, func(reply *Reply) {
+		d.requireReply(peers[index], Request{Action: ActionStatus}, func(reply *Reply) {
 			for _, membership := range reply.Status.Memberships {
 				prefixesByPeer[index] = append(prefixesByPeer[index], membership.Ref.Prefix)
 				draftsByPrefix[membership.Ref.Prefix] = nil
@@ -65,18 +65,18 @@ func (d *driver) deriveDrafts(draftsByPrefix map[keyspace.Prefix][]Draft, kind, 
 func (d *driver) seedStore(p *process, drafts []Draft, onDone func()) {
 	batches := slices.Collect(slices.Chunk(drafts, seedBatchSize))
 	runWorkers(len(batches), 1, func(index int, next func()) {
-		d.sendSeedRequest(p, Request{Action: ActionStore, Drafts: batches[index]}, func(*Reply) { next() })
+		d.requireReply(p, Request{Action: ActionStore, Drafts: batches[index]}, func(*Reply) { next() })
 	}, onDone)
 }
 
-// sendSeedRequest ends the run if request fails.
-func (d *driver) sendSeedRequest(p *process, request Request, onSuccess func(*Reply)) {
+// requireReply ends the run if request fails.
+func (d *driver) requireReply(p *process, request Request, onSuccess func(*Reply)) {
 	request.Timeout = preloadBatchTimeout
 	d.sendRequest(&operation{client: p, start: d.backend.Now(), onDone: func(reply *Reply) {
 		if reply.isOK() {
 			onSuccess(reply)
 		} else {
-			d.finish(fmt.Errorf("preload: seed the store of %s: %s", p.getClientName(), reply.describeFailure()))
+			d.finish(fmt.Errorf("request of action %d to %s: %s", request.Action, p.getClientName(), reply.describeFailure()))
 		}
 	}}, request)
 }
