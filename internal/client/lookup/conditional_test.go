@@ -132,15 +132,21 @@ func TestOneOfSimultaneousConditionalPutsSucceeds(t *testing.T) {
 	}
 }
 
-// putBesideFrequentPuts returns the outcome of a conditional put of a far device. The name is ahead by lead.
-func putBesideFrequentPuts(t *testing.T, lead time.Duration) *putOutcome {
-	c := static.New(t)
-	members := c.AddMembers(4)
+// startNearAndFarDevices returns a group whose record "pointer" is ahead by lead, and two clients.
+func startNearAndFarDevices(c *static.Cluster, lead time.Duration) (members []*static.Peer, near, far *static.Peer) {
+	members = c.AddMembers(4)
 	proof := c.StartGroup("*", 1, members)
-	near, far := c.AddReader(proof), c.AddReader(proof)
+	near, far = c.AddReader(proof), c.AddReader(proof)
 	setLoopbackDelay(append(members, near)...)
 	far.Delay = 150 * time.Millisecond
 	c.StoreRecord(c.SignValue("pointer", convertToSequence(c.WallTime().Add(lead))), members)
+	return members, near, far
+}
+
+// putBesideFrequentPuts returns the outcome of a conditional put of a far device. The name is ahead by lead.
+func putBesideFrequentPuts(t *testing.T, lead time.Duration) *putOutcome {
+	c := static.New(t)
+	_, near, far := startNearAndFarDevices(c, lead)
 	env.Repeat(near, 100*time.Millisecond, func() { startPut(c, near, c.Owner, record.Record{Name: "pointer"}, lookup.WriteOptions{}) })
 	return runPut(c, far, record.Record{Name: "pointer"}, lookup.WriteOptions{Condition: acceptAnyVersion})
 }

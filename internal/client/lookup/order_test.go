@@ -219,12 +219,7 @@ func TestNearDeviceStarvesNoPutOfAFarOne(t *testing.T) {
 	} {
 		t.Log(name)
 		c, lead, seconds := static.New(t), test.lead, test.seconds
-		members := c.AddMembers(4)
-		proof := c.StartGroup("*", 1, members)
-		near, far := c.AddReader(proof), c.AddReader(proof)
-		setLoopbackDelay(append(members, near)...)
-		far.Delay = 150 * time.Millisecond
-		c.StoreRecord(c.SignValue("pointer", convertToSequence(c.WallTime().Add(lead))), members)
+		members, near, far := startNearAndFarDevices(c, lead)
 		for index, p := range append(members, near, far) {
 			p.SetClockOffset(time.Duration(seconds[index]) * time.Second)
 		}

@@ -73,6 +73,21 @@ func (t lyingTransport) SetHandler(handler func(*rpc.Request)) {
 	})
 }
 
+// nameSuccessorInSeals makes the peers that start from now on name the configuration of proof as their successor.
+func nameSuccessorInSeals(c *cluster.Cluster, proof *ring.Proof) {
+	c.WrapTransport = func(_ *cluster.Peer, transport rpc.Transport) rpc.Transport {
+		return lyingTransport{transport, func(request, reply message.Message) message.Message {
+			switch request.(type) {
+			case *message.Seal:
+				return &message.SealReply{IsSealed: true, Successors: []message.Tag{message.NewTag(proof.Config().Hash())}}
+			case *message.Describe:
+				return message.DescribeProof(proof)
+			}
+			return reply
+		}}
+	}
+}
+
 func TestColludersThatNameAFalseSuccessorOnlyLoseTheirCount(t *testing.T) {
 	c := startRing(t, 30, 0)
 	old := c.FindHealthyGroup(wholeRing)
@@ -83,17 +98,7 @@ func TestColludersThatNameAFalseSuccessorOnlyLoseTheirCount(t *testing.T) {
 	proof := c.Supervisor.Proofs()[0].Extend(
 		ring.Step{Config: &forged, Certificate: cluster.BuildCertificate(precommits)},
 	)
-	c.WrapTransport = func(_ *cluster.Peer, transport rpc.Transport) rpc.Transport {
-		return lyingTransport{transport, func(request, reply message.Message) message.Message {
-			switch request.(type) {
-			case *message.Seal:
-				return &message.SealReply{IsSealed: true, Successors: []message.Tag{message.NewTag(forged.Hash())}}
-			case *message.Describe:
-				return message.DescribeProof(proof)
-			}
-			return reply
-		}}
-	}
+	nameSuccessorInSeals(c, proof)
 	restartWithFirstFile(c, colluders)
 	c.RunFor(5 * time.Second)
 
@@ -109,21 +114,11 @@ func TestColludersThatNameAFalseSuccessorOnlyLoseTheirCount(t *testing.T) {
 func TestColludersThatOmitThePredecessorOfASuccessorBlockNoReset(t *testing.T) {
 	c := startRing(t, 30, 0)
 	old := c.FindHealthyGroup(wholeRing)
-	behindNAT := *old
-	behindNAT.Origin, behindNAT.Epoch, behindNAT.Predecessors = ring.OriginChange, old.Epoch+1, []ring.Hash{old.Hash()}
-	precommits := c.SignAsMembers(old, ring.Claim{Kind: ring.ClaimPrecommit, Subject: behindNAT.Hash()})
-	proof := c.Supervisor.Proofs()[0].Extend(ring.Step{Config: &behindNAT, Certificate: cluster.BuildCertificate(precommits)})
-	c.WrapTransport = func(_ *cluster.Peer, transport rpc.Transport) rpc.Transport {
-		return lyingTransport{transport, func(request, reply message.Message) message.Message {
-			switch request.(type) {
-			case *message.Seal:
-				return &message.SealReply{IsSealed: true, Successors: []message.Tag{message.NewTag(behindNAT.Hash())}}
-			case *message.Describe:
-				return message.DescribeProof(proof)
-			}
-			return reply
-		}}
-	}
+	withheld := *old
+	withheld.Origin, withheld.Epoch, withheld.Predecessors = ring.OriginChange, old.Epoch+1, []ring.Hash{old.Hash()}
+	precommits := c.SignAsMembers(old, ring.Claim{Kind: ring.ClaimPrecommit, Subject: withheld.Hash()})
+	proof := c.Supervisor.Proofs()[0].Extend(ring.Step{Config: &withheld, Certificate: cluster.BuildCertificate(precommits)})
+	nameSuccessorInSeals(c, proof)
 	restartWithFirstFile(c, c.ListMembers(old)[:1])
 	c.RunFor(5 * time.Second)
 

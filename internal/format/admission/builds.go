@@ -6,7 +6,6 @@ import (
 	"unique"
 
 	"pollen.example/pollen/internal/format/capabilities"
-	"pollen.example/pollen/internal/format/ring"
 )
 
 // maxListedBuilds limits the rows of a status and the series of a metric, because peers choose their versions.
@@ -26,20 +25,6 @@ func (e *Entry) GetBuild() capabilities.Build { return e.build.Value() }
 
 // SetBuild records what the peer has advertised.
 func (e *Entry) SetBuild(build capabilities.Build) { e.build = unique.Make(build) }
-
-// CountSupport counts the registered members of config by whether they have capability.
-func (r *Registry) CountSupport(config *ring.Config, capability capabilities.Set) (support capabilities.Support) {
-	for _, member := range config.Members {
-		switch entry := r.Find(member.ID); {
-		case entry == nil:
-		case entry.GetBuild().Capabilities&capability != 0:
-			support.CapableCount++
-		default:
-			support.IncapableCount++
-		}
-	}
-	return support
-}
 
 // listBuilds returns the most common builds first, and the rarest together in one last row.
 func listBuilds(peerCounts map[buildHandle]int) (builds []BuildCount) {

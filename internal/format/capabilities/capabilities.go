@@ -1,4 +1,4 @@
-// Package capabilities describes what a build can do, and decides when a group may rely on that.
+// Package capabilities describes a build: its version, and the optional features that it has.
 package capabilities
 
 import (
@@ -7,7 +7,6 @@ import (
 	"runtime/debug"
 	"sync"
 
-	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/wire"
 )
 
@@ -76,17 +75,3 @@ var GetVersion = sync.OnceValue(func() string {
 	}
 	return sanitizeVersion(version)
 })
-
-// Support counts the members of a group that have advertised a capability, and those that have
-// advertised a build without it. The others have failed, or are not registered.
-type Support struct{ CapableCount, IncapableCount int }
-
-// IsEnough reports whether config should use the feature, given whether it does now. Incapable
-// members use up the margin for failures, so they may have a third of it to start the feature, and
-// two thirds to keep it. Failed members are replaced, so they do not end it.
-func (s Support) IsEnough(config *ring.Config, isActive bool) bool {
-	if isActive {
-		return 3*s.IncapableCount <= 2*config.FaultLimit()
-	}
-	return 3*s.IncapableCount <= config.FaultLimit() && s.CapableCount >= config.Quorum()
-}

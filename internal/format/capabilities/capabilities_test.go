@@ -8,20 +8,7 @@ import (
 	"pollen.example/pollen/internal/format/admission"
 	"pollen.example/pollen/internal/format/capabilities"
 	"pollen.example/pollen/internal/format/message"
-	"pollen.example/pollen/internal/format/ring"
 )
-
-func TestActivationHasHysteresis(t *testing.T) {
-	config := &ring.Config{Members: make([]ring.Member, 64)}
-	for _, test := range []struct {
-		capableCount, incapableCount int
-		startsFeature, keepsFeature  bool
-	}{{57, 7, true, true}, {56, 8, false, true}, {50, 14, false, true}, {49, 15, false, false}, {43, 0, true, true}, {42, 0, false, true}} {
-		support := capabilities.Support{CapableCount: test.capableCount, IncapableCount: test.incapableCount}
-		require.Equal(t, test.startsFeature, support.IsEnough(config, false), support)
-		require.Equal(t, test.keepsFeature, support.IsEnough(config, true), support)
-	}
-}
 
 func TestRegistrationOfANewerBuildDecodes(t *testing.T) {
 	decodeBuild := func(data []byte) capabilities.Build {

@@ -49,18 +49,24 @@ func (r *changingResolver) ResolveHosts(context.Context) (netfile.Hosts, error) 
 
 func (r *changingResolver) FindNamedPort(identity.ID) uint16 { return 1 }
 
+// startUnaddressedSupervisor returns a network that lacks the address of its running supervisor.
+func startUnaddressedSupervisor(t *testing.T, timing ring.Timing) (*ring.Network, *Supervisor) {
+	key, directory := keyfile.Generate(), t.TempDir()
+	network := &ring.Network{Supervisor: ring.Contact{ID: key.ID()}, GroupSize: 4, GenesisPeers: 4, Timing: timing}
+	require.NoError(t, InitNetwork(directory, network.ID, key))
+	supervisor, err := StartSupervisor(SupervisorOptions{Network: network, DataDirectory: directory, ListenAddress: "127.0.0.1:0"})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = supervisor.Close() })
+	return network, supervisor
+}
+
 // With production timing, the next regular resolution is minutes away.
 func TestPeerRecoversFromAWrongFirstAnswer(t *testing.T) {
 	slowtest.Skip(t)
 	portal, portalAddress, err := listenUDP("127.0.0.1:0")
 	require.NoError(t, err)
 	defer portal.Close()
-	key, directory := keyfile.Generate(), t.TempDir()
-	network := &ring.Network{Supervisor: ring.Contact{ID: key.ID()}, GroupSize: 4, GenesisPeers: 4, Timing: ring.DefaultTiming()}
-	require.NoError(t, InitNetwork(directory, network.ID, key))
-	supervisor, err := StartSupervisor(SupervisorOptions{Network: network, DataDirectory: directory, ListenAddress: "127.0.0.1:0"})
-	require.NoError(t, err)
-	defer supervisor.Close()
+	network, supervisor := startUnaddressedSupervisor(t, ring.DefaultTiming())
 
 	resolver, misresolved := new(changingResolver), *network
 	misresolved.Supervisor.Address = portalAddress.(*net.UDPAddr).AddrPort()
@@ -82,12 +88,7 @@ func TestPeerThatStartsBeforeDNSFindsTheWorkingAddress(t *testing.T) {
 	silent, silentAddress, err := listenUDP("127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	key, directory := keyfile.Generate(), t.TempDir()
-	network := &ring.Network{Supervisor: ring.Contact{ID: key.ID()}, GroupSize: 4, GenesisPeers: 4, Timing: netfile.LocalTiming()}
-	require.NoError(t, InitNetwork(directory, network.ID, key))
-	supervisor, err := StartSupervisor(SupervisorOptions{Network: network, DataDirectory: directory, ListenAddress: "127.0.0.1:0"})
-	require.NoError(t, err)
-	defer supervisor.Close()
+	network, supervisor := startUnaddressedSupervisor(t, netfile.LocalTiming())
 
 	bootstrap := ring.Contact{ID: keyfile.Generate().ID(), Address: silentAddress.(*net.UDPAddr).AddrPort()}
 	resolver := &lateResolver{hosts: netfile.Hosts{Supervisor: []netip.AddrPort{bootstrap.Address, supervisor.address}, Bootstrap: []ring.Contact{bootstrap}}}

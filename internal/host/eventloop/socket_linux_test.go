@@ -24,16 +24,20 @@ func TestReplyLeavesFromTheAddressOfItsRequest(t *testing.T) {
 		defer client.Close()
 		require.NoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 
-		buffer := []byte("datagram")
-		_, err = client.Write(buffer)
-		require.NoError(t, err)
-		_, from, err := socket.ReadFromUDPAddrPort(buffer)
-		require.NoError(t, err)
-		_, err = socket.WriteToUDPAddrPort(buffer, from)
-		require.NoError(t, err)
-		_, err = client.Read(buffer)
+		echoDatagram(t, client, socket)
+		_, err = client.Read(make([]byte, maxDatagramSize))
 		require.NoError(t, err, network)
 	}
+}
+
+func echoDatagram(t *testing.T, client *net.UDPConn, socket Socket) {
+	buffer := []byte("datagram")
+	_, err := client.Write(buffer)
+	require.NoError(t, err)
+	_, from, err := socket.ReadFromUDPAddrPort(buffer)
+	require.NoError(t, err)
+	_, err = socket.WriteToUDPAddrPort(buffer, from)
+	require.NoError(t, err)
 }
 
 // A source address that is fixed would outlast a change of the default route.
@@ -47,13 +51,7 @@ func TestKernelChoosesTheSourceThatItWouldHaveChosen(t *testing.T) {
 	require.NoError(t, err)
 	defer client.Close()
 	for range 2 {
-		buffer := []byte("datagram")
-		_, err = client.Write(buffer)
-		require.NoError(t, err)
-		_, from, err := socket.ReadFromUDPAddrPort(buffer)
-		require.NoError(t, err)
-		_, err = socket.WriteToUDPAddrPort(buffer, from)
-		require.NoError(t, err)
+		echoDatagram(t, client, socket)
 		require.Zero(t, socket.(*rawSocket).write.controlSize)
 	}
 }

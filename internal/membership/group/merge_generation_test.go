@@ -28,15 +28,8 @@ func TestMergeDoesNotOutrankTheRecoveryOfTheUpperHalf(t *testing.T) {
 	n.RunFor(20 * time.Second)
 	require.Equal(t, plan.Config.Generation, n.FindHealthyGroup(plan.Config.Prefix).Generation)
 
-	// The members confirm the release although they have promised, as colluders would.
-	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: withheld.config.Hash()})
-	n.SendToRange(plan.Config.Prefix.FirstKey(), withheld.describeDecision())
-	n.RunFor(time.Second)
-	n.SendToRange(plan.Config.Prefix.FirstKey(), &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
-	n.RunFor(10 * time.Second)
-	n.IsWithheld = nil
-	n.RunFor(5 * time.Minute)
-	n.ServeFor(time.Second)
+	n.sendConfirmedRelease(withheld)
+	n.requireServiceAfterWithholding()
 }
 
 func TestHalvesOfDifferentGenerationsMergeWithoutARecovery(t *testing.T) {

@@ -31,8 +31,6 @@ const (
 type Slot struct {
 	MemberID identity.ID
 	Config   *ring.Config
-	// Proof is nil for a recovery that was only ordered.
-	Proof *ring.Proof
 	// Successors are the configurations that the member knows to be decided, or has promised to.
 	Successors []*ring.Config
 	// IsReady reports that the member had taken over the records of the range.
@@ -69,7 +67,7 @@ func ListSlots(s *store.Store) (slots []Slot, err error) {
 			return nil, err
 		}
 		slot := Slot{
-			MemberID: memberID, Config: saved.Own.Config, Proof: saved.Own.Proof, IsReady: saved.IsReady,
+			MemberID: memberID, Config: saved.Own.Config, IsReady: saved.IsReady,
 			IsFormer: isCopy(s) || !strings.HasPrefix(name, membershipStatePrefix), StateName: name,
 		}
 		for _, successor := range append(saved.Successors, saved.Promised) {

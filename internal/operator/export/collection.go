@@ -54,12 +54,6 @@ func openMemoryStore(e env.Env) (*store.MemoryDisk, *store.Store) {
 	return disk, s
 }
 
-// CountRecords returns the number of records so far.
-func (c *Collection) CountRecords() uint64 {
-	recordCount, _ := c.sync.Store.Usage(c.prefix)
-	return recordCount
-}
-
 // ListRecords returns the records in key order.
 func (c *Collection) ListRecords() (records []*record.Record, err error) {
 	for entry := range c.sync.Store.Entries(c.prefix) {

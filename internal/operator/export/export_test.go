@@ -178,9 +178,9 @@ func TestExportFindsEverySavedWriteDespiteColluders(t *testing.T) {
 		for _, colluder := range colluders {
 			colluder.SetPlan(adversary.Plan{Strategies: []string{tactic}, TargetKeys: []keyspace.Key{{}}})
 		}
-		behindNAT := signRecord(c, record.Record{Name: tactic, Sequence: 2, Value: []byte(tactic)})
+		withheld := signRecord(c, record.Record{Name: tactic, Sequence: 2, Value: []byte(tactic)})
 		c.Saved[tactic] = tactic
-		putRecord(c, c.Peers[groupSize-22:], behindNAT)
+		putRecord(c, c.Peers[groupSize-22:], withheld)
 		r := runExport(c, wholeRing)
 		r.requireComplete(c)
 		require.GreaterOrEqual(t, len(r.records), storedCount, tactic)

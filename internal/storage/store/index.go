@@ -12,9 +12,7 @@ import (
 const (
 	// MaxLeafSize is the largest number of records in a prefix that IsLeaf accepts.
 	MaxLeafSize = 64
-	// Fanout is the largest number of prefixes that SplitPrefix returns.
-	Fanout     = 1 << nibbleBits
-	nibbleBits = 4
+	nibbleBits  = 4
 	// bucketSize is the largest number of entries in a node of the index.
 	bucketSize = 32
 	// bucketGrowth is the number of entries by which a full bucket grows. Doubling would waste a

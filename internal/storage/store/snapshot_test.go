@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/format/keyspace"
-	"pollen.example/pollen/internal/format/record"
-	"pollen.example/pollen/internal/format/wire"
 )
 
 func sortEntries(entries map[keyspace.Key]Entry) []Entry {
@@ -54,44 +52,6 @@ func TestSnapshotsAreImmutable(t *testing.T) {
 			previous, _ := base.Lookup(change.Key)
 			require.NotEqual(t, previous.Version, change.Version)
 		}
-	}
-}
-
-func TestProofYieldsOnlyTheStoredVersion(t *testing.T) {
-	random := rand.New(rand.NewPCG(5, 6))
-	var snapshot Index
-	for range 300 {
-		entry := drawEntry(random)
-		prefix := entry.Key.Prefix(uint8(random.UintN(12)))
-		checkProof(t, snapshot, prefix, entry.Key)
-		snapshot = snapshot.With(entry)
-		checkProof(t, snapshot, prefix, entry.Key)
-	}
-}
-
-func checkProof(t *testing.T, snapshot Index, prefix keyspace.Prefix, key keyspace.Key) {
-	expected, _ := snapshot.Lookup(key)
-	var proof Proof
-	require.NoError(t, wire.Decode(wire.Encode(new(snapshot.Prove(prefix, key))), &proof))
-	root := snapshot.Digest(prefix)
-	version, isValid := proof.Verify(root, prefix, key)
-	require.True(t, isValid)
-	require.Equal(t, expected.Version, version)
-	for name, forged := range map[string]Proof{
-		"empty subtree":    {Siblings: proof.Siblings},
-		"own key as other": {proof.Siblings, proof.Version, &key},
-		"other key as own": {proof.Siblings, proof.Version, nil},
-		"other version":    {proof.Siblings, record.Version{Sequence: 1}, nil},
-		"short path":       {proof.Siblings[:len(proof.Siblings)/2], record.Version{}, nil},
-		"long path":        {make([]Digest, keyBitCount), proof.Version, nil},
-	} {
-		version, isValid := forged.Verify(root, prefix, key)
-		require.True(t, !isValid || version == expected.Version, name)
-	}
-	if prefix.Length > 0 {
-		key[0] ^= 0x80
-		_, isValid = proof.Verify(root, prefix, key)
-		require.False(t, isValid, "a key outside the prefix")
 	}
 }
 

@@ -86,6 +86,22 @@ func (n *testNetwork) withholdMergeRelease(isAlsoWithheld func(message.Message) 
 	return withheld
 }
 
+// sendConfirmedRelease shows the lower half a release that the members confirm although they have promised, as colluders would.
+func (n *testNetwork) sendConfirmedRelease(withheld *withheldMergeRelease) {
+	upper, lowerKey := withheld.upper.Config(), withheld.config.Prefix.Sibling().FirstKey()
+	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: withheld.config.Hash()})
+	n.SendToRange(lowerKey, withheld.describeDecision())
+	n.RunFor(time.Second)
+	n.SendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
+	n.RunFor(10 * time.Second)
+}
+
+func (n *testNetwork) requireServiceAfterWithholding() {
+	n.IsWithheld = nil
+	n.RunFor(5 * time.Minute)
+	n.ServeFor(time.Second)
+}
+
 // Four groups of 7 are too many for 14 peers, so the supervisor orders merges in these tests.
 
 func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowerHalf(t *testing.T) {
@@ -97,9 +113,7 @@ func TestMergeReleaseRevealedDuringTheRecoveryOfTheUpperHalfDoesNotFreezeTheLowe
 	require.NoError(t, withheld.describeDecision().Proof.Verify(n.Parameters))
 	n.SendToRange(withheld.config.Prefix.Sibling().FirstKey(), withheld.describeDecision())
 	n.RunFor(10 * time.Second)
-	n.IsWithheld = nil
-	n.RunFor(5 * time.Minute)
-	n.ServeFor(time.Second)
+	n.requireServiceAfterWithholding()
 }
 
 func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
@@ -118,9 +132,7 @@ func TestOrderThatTheUpperHalfNeverFetchedDoesNotBlockTheMerge(t *testing.T) {
 	n.RunFor(20 * time.Second)
 	n.SendToRange(withheld.config.Prefix.FirstKey(), withheld.describeDecision())
 	n.RunFor(10 * time.Second)
-	n.IsWithheld = nil
-	n.RunFor(5 * time.Minute)
-	n.ServeFor(time.Second)
+	n.requireServiceAfterWithholding()
 }
 
 func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
@@ -129,19 +141,11 @@ func TestLowerHalfGivesUpAMergeWithAnUpperHalfThatWasRecovered(t *testing.T) {
 	withheld := n.withholdMergeRelease(func(message.Message) bool { return false })
 	require.True(t, n.RunUntil(5*time.Minute, func() bool { return withheld.isPromised }))
 	n.RunFor(20 * time.Second)
-	// The members confirm the yield although they have promised, as colluders would.
-	upper, lowerKey := withheld.upper.Config(), withheld.config.Prefix.Sibling().FirstKey()
-	confirmations := n.SignAsMembers(upper, ring.Claim{Kind: ring.ClaimMergeRelease, Subject: withheld.config.Hash()})
-	n.SendToRange(lowerKey, withheld.describeDecision())
-	n.RunFor(time.Second)
-	n.SendToRange(lowerKey, &message.Update{Tag: message.NewTag(upper.Hash()), Statements: confirmations})
-	n.RunFor(10 * time.Second)
+	n.sendConfirmedRelease(withheld)
 	require.True(t, slices.ContainsFunc(n.Peers, func(peer *testPeer) bool {
-		return slices.ContainsFunc(peer.Groups.Statuses(), func(status group.Status) bool { return status.Config.Prefix == upper.Prefix.Parent() })
+		return slices.ContainsFunc(peer.Groups.Statuses(), func(status group.Status) bool { return status.Config.Prefix == withheld.config.Prefix.Parent() })
 	}), "the lower half has not decided the merge")
-	n.IsWithheld = nil
-	n.RunFor(5 * time.Minute)
-	n.ServeFor(time.Second)
+	n.requireServiceAfterWithholding()
 }
 
 func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(t *testing.T) {
@@ -165,7 +169,5 @@ func TestOutdatedOrderThatArrivesDuringTheMergeReleaseDoesNotFreezeTheUpperHalf(
 	}
 	n.RunFor(time.Second)
 	n.SendToRange(upper.Prefix.FirstKey(), withheld.describeDecision())
-	n.IsWithheld = nil
-	n.RunFor(5 * time.Minute)
-	n.ServeFor(time.Second)
+	n.requireServiceAfterWithholding()
 }
