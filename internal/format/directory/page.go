@@ -23,7 +23,8 @@ import (
 const (
 	// maxScore is one more than the number of consecutive false replies that an established entry survives.
 	maxScore = 4
-	// confirmedScore needs that many more sources for an entry than against it. A sixth of all sources may collude.
+	// confirmedScore needs that many more sources for an entry than against it. A sixth of all sources may collude. A page
+	// settles only at maxScore, because a false one would stay until its next refresh.
 	confirmedScore = 3
 )
 
@@ -136,7 +137,7 @@ func (p *Page) ApplyReply(reply *message.PageReply, isAllowed func(ring.Contact)
 		if update != nil || slices.ContainsFunc(covered, row.prefix.Overlaps) {
 			confirmedCount += row.addVotes(update, isAllowed)
 			votedCount += len(row.entries)
-			hasDisputedRow = hasDisputedRow || len(row.entries) > 0 && row.entries[0].score < confirmedScore
+			hasDisputedRow = hasDisputedRow || len(row.entries) > 0 && row.entries[0].score < maxScore
 		}
 		if len(row.entries) > 0 {
 			rows = append(rows, row)
@@ -154,7 +155,18 @@ func (p *Page) ApplyReply(reply *message.PageReply, isAllowed func(ring.Contact)
 	slices.SortStableFunc(rows, func(a, b storedRow) int { return cmp.Compare(b.entries[0].score, a.entries[0].score) })
 	p.rows = slices.Clone(rows[:min(len(rows), message.MaxPageRows)])
 	// A source in a group that has split holds half of the page.
-	return !hasDisputedRow && 2*confirmedCount > votedCount && 3*len(covered) > len(p.rows)
+	return !hasDisputedRow && 2*confirmedCount > votedCount && 3*len(covered) > len(p.rows) && p.isComplete()
+}
+
+// isComplete reports whether each key of p has a confirmed row. A source that has just begun may lack most routes.
+func (p *Page) isComplete() bool {
+	var confirmed []keyspace.Prefix
+	for _, row := range p.rows {
+		if row.entries[0].score >= confirmedScore {
+			confirmed = append(confirmed, row.prefix)
+		}
+	}
+	return p.Prefix.IsCoveredBy(confirmed)
 }
 
 // addVotes raises the score of the entries that update names, and lowers that of the others. update may be nil.

@@ -73,11 +73,11 @@ func newSettledOwner(t *testing.T, rows []message.Row) *pageOwner {
 	return o
 }
 
-func TestPageSettlesAfterThreeSourcesAndThenCostsNoEntries(t *testing.T) {
+func TestPageSettlesAfterFourSourcesAndThenCostsNoEntries(t *testing.T) {
 	o, rows := &pageOwner{t: t}, buildRows(6, 1)
 	require.False(t, o.askSource(rows))
 	require.False(t, o.FindRow(rows[0].Prefix).IsConfirmed)
-	require.Equal(t, 2, o.settle(rows))
+	require.Equal(t, 3, o.settle(rows))
 	require.True(t, o.FindRow(rows[0].Prefix).IsConfirmed)
 	require.Less(t, o.replySize, 1200)
 	require.GreaterOrEqual(t, o.countMatches(rows), 55, "a fingerprint collision can reorder a row")
@@ -94,11 +94,10 @@ func TestTwoFalseRepliesDisplaceNoEntry(t *testing.T) {
 	}
 }
 
-func TestSecondFalseVoteOnOneRowNeedsAnotherSource(t *testing.T) {
+func TestFalseVoteOnOneRowNeedsAnotherSource(t *testing.T) {
 	rows := buildRows(6, 1)
 	o := newSettledOwner(t, rows)
 	rows[9] = buildRows(6, 2)[9]
-	require.True(t, o.askSource(rows))
 	require.False(t, o.askSource(rows))
 }
 
@@ -138,6 +137,14 @@ func TestFewRowsDoNotSettleAPage(t *testing.T) {
 	o := newSettledOwner(t, rows)
 	require.False(t, o.askSource(rows[:8]))
 	require.Equal(t, len(rows), o.CountRows())
+}
+
+func TestSourcesThatAgreeOnHalfOfAPageDoNotSettleIt(t *testing.T) {
+	o, rows := &pageOwner{t: t}, buildRows(6, 1)
+	for range 8 {
+		require.False(t, o.askSource(rows[:32]))
+	}
+	require.Equal(t, 4, o.settle(rows))
 }
 
 func TestRandomRepliesKeepAPageWithinItsLimits(t *testing.T) {

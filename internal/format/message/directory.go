@@ -11,6 +11,8 @@ func init() {
 	register[PageReply](209, "page_reply", PriorityNormal)
 	register[ReferralRequest](210, "referral_request", PriorityNormal)
 	register[Referral](211, "referral", PriorityNormal)
+	register[RouteListRequest](212, "route_list_request", PriorityNormal)
+	register[RouteList](213, "route_list", PriorityNormal)
 }
 
 const (
@@ -100,8 +102,6 @@ type ReferralRequest struct {
 	Distances []Distance
 	// EntryCount limits the entries of each row.
 	EntryCount uint8
-	// HasFailed says that the requester cannot reach the group of the first target, so the receiver's route may be obsolete.
-	HasFailed bool
 	// Held is the requester's route to the first target, or nil. The receiver names no entries of a route that is no newer.
 	Held *ring.Ref
 }
@@ -111,7 +111,6 @@ func (m *ReferralRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Targets, MaxReferralTargets)
 	wire.Slice(c, &m.Distances, MaxLandmarks)
 	wire.Uint(c, &m.EntryCount)
-	c.Flags(&m.HasFailed)
 	wire.Optional(c, &m.Held)
 }
 
@@ -134,4 +133,32 @@ type Row struct {
 func (r *Row) Code(c *wire.Codec) {
 	r.Prefix.Code(c)
 	wire.Slice(c, &r.Entries, MaxRowEntries)
+}
+
+// RouteListRequest asks a peer which routes of Page it holds.
+type RouteListRequest struct {
+	Page keyspace.Prefix
+}
+
+// Code implements wire.Value.
+func (m *RouteListRequest) Code(c *wire.Codec) { m.Page.Code(c) }
+
+// RouteList answers RouteListRequest. It proves nothing.
+type RouteList struct {
+	Routes []ListedRoute
+}
+
+// Code implements wire.Value.
+func (m *RouteList) Code(c *wire.Codec) { wire.Slice(c, &m.Routes, MaxPageRows) }
+
+// ListedRoute names a route, and the time since one of its members has confirmed it.
+type ListedRoute struct {
+	Ref        ring.Ref
+	AgeSeconds uint16
+}
+
+// Code implements wire.Value.
+func (r *ListedRoute) Code(c *wire.Codec) {
+	r.Ref.Code(c)
+	wire.Uint(c, &r.AgeSeconds)
 }

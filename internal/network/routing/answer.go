@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
-	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/directory"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -20,9 +19,6 @@ const (
 	// Such a member sends no whole route while its upload queue exceeds maxHotRouteDelay.
 	maxHotRouteDelay = 200 * time.Millisecond
 )
-
-// repairRate limits the searches that the requests of other peers cause.
-var repairRate = ratelimit.Rate{Interval: 10 * time.Second, Burst: 64}
 
 // NoteHotKey records that the local member has shed a read of a hot key.
 func (r *Router) NoteHotKey() { r.hintedAt = r.env.Now() }
@@ -52,9 +48,6 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 	if len(m.Targets) == 0 || !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: len(m.Targets) * count * entrySize}) {
 		return
 	}
-	if m.HasFailed {
-		r.repairRoute(m.Targets[0], m.Held)
-	}
 	if len(distances) == 0 {
 		// The requester has chosen a near peer to ask.
 		distances = r.ranker.Distances
@@ -68,19 +61,6 @@ func (r *Router) handleReferralRequest(request *rpc.Request, m *message.Referral
 		}
 	}
 	request.Reply(referral)
-}
-
-// repairRoute refreshes the route to target, because another peer has failed to reach that range
-// with the route held, which may be nil. All members of a group can leave long before its route is due.
-func (r *Router) repairRoute(target keyspace.Prefix, held *ring.Ref) {
-	known, now := r.table.find(target), r.env.Now()
-	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
-	isCurrent := known != nil && (known.IsConfirmedSince(now-interval) || env.IsRecent(known.searchedAt, now, interval) ||
-		held != nil && known.Config.Compare(*held) > 0)
-	isSearching := slices.ContainsFunc(r.running, func(s *search) bool { return s.key.Prefix(r.EstimateDepth()).Overlaps(target) })
-	if r.options.IsPeer && !isCurrent && !isSearching && r.repairs.Take(now, repairRate) {
-		r.Search(target.FirstKey(), SearchOptions{Width: MaxWidth, IsSuspect: true, isBackground: true}, func(*Route, error) {})
-	}
 }
 
 // chooseAnswer returns the route that helps the sender of m most, or nil.

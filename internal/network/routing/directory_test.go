@@ -158,7 +158,7 @@ func TestSlowAndLossyNetworkCausesNoMoreRequestsThanACalmOne(t *testing.T) {
 	// The groups have no voters, so the peers only search, as a lookup does whose route yields no votes.
 	measureRate := func(options routing.SearchOptions) float64 {
 		countDatagrams := func() (count uint64) {
-			for _, name := range []string{"discovery", "referral_request", "route_request", "page_request"} {
+			for _, name := range []string{"discovery", "referral_request", "route_request", "route_list_request", "page_request"} {
 				for _, p := range r.peers {
 					count += p.Endpoint.Stats().Sent[name].Datagrams
 				}
@@ -208,4 +208,24 @@ func TestEntriesComeFromTheSupervisorIfNoPeerRefers(t *testing.T) {
 	c.Parameters.Supervisor = ring.Contact{ID: supervisor.Endpoint.Self(), Address: supervisor.Address()}
 	entries := static.Await(c, func(onDone func([]routing.Entry)) { c.AddReader().Router.AwaitEntries(keyspace.Key{}, nil, onDone) })
 	require.Len(t, entries, 4)
+}
+
+func TestReferralsReplaceAFalseRowWithoutBootstrapPeers(t *testing.T) {
+	slowtest.Skip(t)
+	r := startPagedRing(t)
+	newcomer := r.addPeer()
+	r.RunFor(time.Minute)
+	r.replaceGroup(9, r.peers[4:48])
+	r.RunFor(10 * time.Minute)
+	static.KillPeers([]*static.Peer{r.peers[0], r.peers[1], r.peers[48], r.peers[49]})
+	expected, startedAt := r.proofs[9].Config(), r.Now()
+	entries := static.Await(r.Cluster, func(onDone func([]routing.Entry)) {
+		newcomer.Router.AwaitReferrals(expected.Prefix.FirstKey(), nil, func(entries []routing.Entry) {
+			if expected.FindSlot(entries[0].ID) >= 0 {
+				onDone(entries)
+			}
+		})
+	})
+	require.NotEmpty(t, entries)
+	require.Less(t, r.Now()-startedAt, 300*time.Millisecond)
 }

@@ -72,6 +72,14 @@ func (r *Router) AwaitEntries(key keyspace.Key, trace tracing.Tracer, onEntries 
 	return query.cancel
 }
 
+// AwaitReferrals is AwaitEntries after the entries of the local row or route have failed. It asks near peers of other groups.
+func (r *Router) AwaitReferrals(key keyspace.Key, trace tracing.Tracer, onEntries func([]Entry)) env.Cancel {
+	query := &entryQuery{router: r, key: key, trace: trace, onEntries: onEntries, hasFailed: true}
+	r.referrals.add(query)
+	r.pages.suspectPage(key)
+	return query.cancel
+}
+
 // findOwnRow is findRow for a lookup of the local process, which also tries a route that has long been unconfirmed.
 func (r *Router) findOwnRow(key keyspace.Key) directory.Row {
 	target := key.Prefix(ring.MaxDepth)

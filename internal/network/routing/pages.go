@@ -27,6 +27,8 @@ const (
 	// A client builds a directory after minClientLookups, and keeps it fresh until it has been idle for maxClientIdleTime.
 	minClientLookups  = 64
 	maxClientIdleTime = 30 * time.Minute
+	// layoutInterval separates two reviews of the set of pages.
+	layoutInterval = time.Minute
 	// firstPageDelay leaves the uplink and the NAT table to the lookups of a login.
 	firstPageDelay = 3 * time.Second
 )
@@ -66,6 +68,15 @@ func (s *pageSet) findRow(target keyspace.Prefix) (row directory.Row) {
 	return row
 }
 
+// suspectPage brings the refresh of the page of key forward, because its row has failed.
+func (s *pageSet) suspectPage(key keyspace.Key) {
+	for _, p := range s.pages {
+		if p.Prefix.Contains(key) && p.unsettledCount == 0 {
+			p.dueAt = min(p.dueAt, p.repliedAt+PageRefreshInterval/4)
+		}
+	}
+}
+
 // noteLookup starts the upkeep of a client that makes enough lookups to gain from it.
 func (s *pageSet) noteLookup() {
 	s.usedAt = s.router.env.Now()
@@ -94,10 +105,10 @@ func (s *pageSet) advance() {
 		s.isRunning, s.lookupCount = false, 0
 		return
 	}
-	if !env.IsRecent(s.listedAt, now, passInterval) || len(s.pages) == 0 {
+	if !env.IsRecent(s.listedAt, now, layoutInterval) || len(s.pages) == 0 {
 		s.listPages()
 	}
-	delay := passInterval
+	delay := layoutInterval
 	if len(r.table.routes) == 0 {
 		// The first route tells the size of the ring.
 		delay = firstPageDelay
@@ -105,7 +116,7 @@ func (s *pageSet) advance() {
 	if len(s.pages) > 0 {
 		next := slices.MinFunc(s.pages, func(a, b *page) int { return cmp.Compare(a.dueAt, b.dueAt) })
 		if next.dueAt <= now && r.hasBudget(false, true) {
-			s.refresh(next)
+			s.refresh(next, true)
 			return
 		}
 		delay = min(delay, max(next.dueAt-now, pageRequestSpacing))
@@ -118,7 +129,8 @@ func (s *pageSet) listPages() {
 	r, previous := s.router, s.pages
 	s.pages, s.listedAt = nil, r.env.Now()
 	layout, isListed := r.estimateLayout(), map[keyspace.Prefix]bool{}
-	for _, held := range r.listHeldPages(layout) {
+	heldPages, _ := r.listHeldPages()
+	for _, held := range heldPages {
 		isListed[held] = true
 	}
 	for _, position := range r.listPositions() {
@@ -136,43 +148,34 @@ func (s *pageSet) listPages() {
 	}
 }
 
-// refresh asks one more source of p. Sources come from proven routes: false entries would name each other for ever.
-func (s *pageSet) refresh(p *page) {
+// refresh asks one more source of p. Sources come from proven routes: false entries would name each other for ever. It ignores
+// the routes from before a failure, because a colluder can supply a retired one, in which only other colluders still answer.
+func (s *pageSet) refresh(p *page, maySearch bool) {
 	r := s.router
-	if source, isFound := s.chooseSource(p); isFound {
+	switch source, isFound := r.chooseMonitor(p.Prefix, max(r.env.Now()-RouteRefreshInterval, p.failedAt), p.sources); {
+	case isFound:
 		s.requestPage(p, source)
-		return
+	case maySearch:
+		r.searchAnyRoute(p.Prefix, func() { s.refresh(p, false) })
+	default:
+		s.finishRefresh(p, false)
 	}
-	r.Search(drawKey(r.env, p.Prefix), SearchOptions{ConfirmationCount: backgroundConfirmations, isBackground: true}, func(*Route, error) {
-		r.env.After(pageRequestSpacing, func() {
-			if source, isFound := s.chooseSource(p); isFound {
-				s.requestPage(p, source)
-			} else {
-				s.finishRefresh(p, false)
-			}
-		})
-	})
 }
 
-// chooseSource returns a random monitor of the recently confirmed routes in p. It ignores those from before a
-// failure: a colluder can supply a retired route, in which only other colluders still answer.
-func (s *pageSet) chooseSource(p *page) (source ring.Contact, isFound bool) {
-	r, candidateCount := s.router, 0
-	for _, route := range r.table.listOverlapping(p.Prefix) {
-		if !route.IsConfirmedSince(max(r.env.Now()-RouteRefreshInterval, p.failedAt)) {
-			continue
-		}
-		for slot := range route.Monitors.All() {
+// chooseMonitor returns a random monitor, other than those excluded, of the routes in page with a confirmation at or after since.
+func (r *Router) chooseMonitor(page keyspace.Prefix, since time.Duration, excluded []identity.ID) (monitor ring.Contact, isFound bool) {
+	routes, random := r.table.listConfirmed(page, since), r.env.Random()
+	for _, index := range random.Perm(len(routes)) {
+		route := routes[index]
+		slots := slices.DeleteFunc(slices.Collect(route.Monitors.All()), func(slot int) bool {
 			id := route.Config.Members[slot].ID
-			if id == r.transport.Self() || slices.Contains(p.sources, id) {
-				continue
-			}
-			if candidateCount++; r.env.Random().IntN(candidateCount) == 0 {
-				source = route.Contact(slot)
-			}
+			return id == r.transport.Self() || slices.Contains(excluded, id)
+		})
+		if len(slots) > 0 {
+			return route.Contact(slots[random.IntN(len(slots))]), true
 		}
 	}
-	return source, candidateCount > 0
+	return monitor, false
 }
 
 func (s *pageSet) requestPage(p *page, source ring.Contact) {
@@ -199,15 +202,15 @@ func (s *pageSet) finishRefresh(p *page, isSettled bool) {
 		p.unsettledCount = 0
 	} else {
 		p.unsettledCount++
-		delay = ratelimit.ComputeBackoff(pageRequestSpacing, PageRefreshInterval, 2*max(p.unsettledCount-maxQuickRequests, 0))
+		delay = ratelimit.ComputeBackoff(pageRequestSpacing, PageRefreshInterval, max(p.unsettledCount-maxQuickRequests, 0))
 	}
 	p.dueAt = e.Now() + env.AddJitter(e, delay)
 	e.After(overload.ExtendTimeout(s.router.transport, pageRequestSpacing, overload.Fallback), s.advance)
 }
 
 func (r *Router) handlePageRequest(request *rpc.Request, m *message.PageRequest) {
-	now, routes := r.env.Now(), r.table.listOverlapping(m.Page)
-	routes = routes[:min(len(routes), message.MaxPageRows)]
+	now := r.env.Now()
+	routes := r.table.listConfirmed(m.Page, now-RouteRefreshInterval)
 	// The requester tries another source, so this work is refused first.
 	work := overload.Work{Class: overload.ClassRead, Level: overload.MaxLevel, Bytes: max(len(routes)-len(m.Held), len(routes)/8) * rowEntryCount * entrySize}
 	if !request.Admit(work) {
@@ -215,9 +218,7 @@ func (r *Router) handlePageRequest(request *rpc.Request, m *message.PageRequest)
 	}
 	var rows []message.Row
 	for _, route := range routes {
-		if route.IsConfirmedSince(now - RouteRefreshInterval) {
-			rows = append(rows, route.buildRow(now, m.Distances, rowEntryCount).Row)
-		}
+		rows = append(rows, route.buildRow(now, m.Distances, rowEntryCount).Row)
 	}
 	request.Reply(directory.BuildReply(m, rows))
 }

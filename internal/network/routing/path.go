@@ -123,8 +123,6 @@ func (s *search) requestReferral(to hop) {
 	r := s.router
 	s.options.Trace.Emit(tracing.Route, to.ID, "request referral from %s", to.Address)
 	m := &message.ReferralRequest{Targets: []keyspace.Prefix{s.key.Prefix(ring.MaxDepth)}, Distances: r.ranker.Distances, EntryCount: rowEntryCount}
-	// A repair must not cause further ones.
-	m.HasFailed = (s.options.IsRetry || s.options.IsSuspect) && !s.options.isBackground
 	if s.baseline != nil {
 		m.Held = &s.baseline.Config.Ref
 	}
@@ -148,7 +146,7 @@ func (s *search) requestReferral(to hop) {
 
 // followReferral continues the path of from at one entry of row, and keeps the others for later.
 func (s *search) followReferral(from hop, row message.Row) {
-	isOwner := row.Prefix.Contains(s.key)
+	isOwner := row.Prefix.Overlaps(s.options.scope)
 	entries := slices.DeleteFunc(row.Entries, func(entry ring.Contact) bool {
 		return !rpc.IsContactInScope(from.Contact, entry) || s.fetched[entry.ID] || !isOwner && s.asked[entry.ID]
 	})

@@ -47,6 +47,8 @@ type entryQuery struct {
 	closest  message.Row
 	hopCount int
 
+	// hasFailed says that the local entries of key are of no use.
+	hasFailed                    bool
 	isAnswered, isCancelled      bool
 	cancelDelivery, cancelSearch env.Cancel
 }
@@ -144,7 +146,9 @@ func (s *referralQueue) createBatches() {
 
 func (s *referralQueue) newBatch(first *entryQuery, layout directory.Layout, isBurst bool) *referralBatch {
 	b := &referralBatch{hopCount: first.hopCount, referrers: first.closest.Entries, width: MaxWidth}
-	if first.hopCount == 0 {
+	if first.hopCount == 0 && first.hasFailed {
+		b.referrers = s.router.listOtherEntries(first.key)
+	} else if first.hopCount == 0 {
 		row := s.router.findOwnRow(first.key)
 		for _, entry := range s.router.rankEntries(row.Entries) {
 			b.referrers = append(b.referrers, entry.Contact)
@@ -159,6 +163,23 @@ func (s *referralQueue) newBatch(first *entryQuery, layout directory.Layout, isB
 		b.width = 2
 	}
 	return b
+}
+
+// listOtherEntries returns near peers that know the row of key independently: in turn those of its sibling, which hold its
+// route, and those of another page, in case the local page is false.
+func (r *Router) listOtherEntries(key keyspace.Key) (contacts []ring.Contact) {
+	own := key.Prefix(r.EstimateDepth())
+	if own.Length == 0 {
+		return nil
+	}
+	distant := keyspace.Prefix{Bits: own.Bits ^ 1<<(keyspace.MaxPrefixLength-1-r.estimateLayout().FindSection(key).Length)}
+	rows := [...]directory.Row{r.findOwnRow(distant.FirstKey()), r.findOwnRow(own.Sibling().FirstKey())}
+	for index := range rowEntryCount {
+		if row := rows[index%2]; index/2 < len(row.Entries) && !row.Prefix.Contains(key) {
+			contacts = append(contacts, row.Entries[index/2])
+		}
+	}
+	return contacts
 }
 
 // advance sends the requests that are due, and ends the batches that need or have no further referrer.

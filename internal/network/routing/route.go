@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/ring"
 )
 
@@ -51,6 +52,18 @@ func (r *Route) GetEntryPoint(slot int) ring.Contact {
 		slices.Reverse(contact.Relays[min(1, len(contact.Relays)):])
 	}
 	return contact.ToEntryPoint()
+}
+
+func (r *Route) hasMonitor(id identity.ID) bool {
+	slot := r.Config.FindSlot(id)
+	return slot >= 0 && r.Monitors.Has(slot)
+}
+
+// confirm records that r was current at the time at, which may precede the start of the process.
+func (r *Route) confirm(at time.Duration) {
+	if r.confirmedAt == 0 || at > r.confirmedAt {
+		r.confirmedAt = at
+	}
 }
 
 // NoteQuorum records that a quorum of r has answered at now.

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
-	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -78,8 +77,6 @@ type Router struct {
 	discoveries map[int][]func(error)
 	// hintedAt is when the local member last shed a read of a hot key.
 	hintedAt time.Duration
-	// repairs limits the searches that other peers cause.
-	repairs ratelimit.Bucket
 	// peerBudget is for all requests of searches, and centralBudget also for those to bootstrap peers and supervisors.
 	peerBudget, centralBudget requestBudget
 	// running and waiting hold the unfinished searches.
@@ -92,6 +89,9 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 		env: e, transport: t, network: network, options: options, discoveries: map[int][]func(error){},
 		table:  table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), evictsIdle: options.MaxRoutes == 0, byPrefix: map[keyspace.Prefix]*Route{}},
 		ranker: fanout.NewRanker(e, t),
+	}
+	if options.OwnPrefixes == nil {
+		r.options.OwnPrefixes = func() []keyspace.Prefix { return nil }
 	}
 	r.pages.router, r.referrals.router = r, r
 	for _, contact := range network.Bootstrap {
@@ -109,9 +109,10 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 	rpc.Handle(mux, r.handleRouteRequest)
 	rpc.Handle(mux, r.handleReferralRequest)
 	rpc.Handle(mux, r.handlePageRequest)
+	rpc.Handle(mux, r.handleRouteListRequest)
 	if options.IsPeer {
 		rpc.Handle(mux, r.handleRouteOffer)
-		startNeighbours(r)
+		(&routeSync{router: r}).scheduleRound(minSyncDelay)
 		r.pages.start()
 	}
 	return r

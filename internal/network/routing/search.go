@@ -31,9 +31,8 @@ const (
 	maxHops  = 6
 	// maxPaddedSearches limits the simultaneous searches that spend 1 kB of upload to save a round trip.
 	maxPaddedSearches = 4
-	// The numbers of members that must know nothing newer to end a refresh, and one in the background.
-	refreshConfirmations    = 6
-	backgroundConfirmations = 2
+	// refreshConfirmations members must know nothing newer to end a refresh.
+	refreshConfirmations = 6
 )
 
 // SearchOptions describe one search.
@@ -50,8 +49,9 @@ type SearchOptions struct {
 	// ConfirmationCount, if positive, makes the search look beyond the cached route, until that many
 	// members know nothing newer.
 	ConfirmationCount int
-	// isBackground saves bytes at the cost of latency.
+	// isBackground saves bytes at the cost of latency. Such a search ends with any new route that overlaps scope.
 	isBackground bool
+	scope        keyspace.Prefix
 }
 
 type searchState uint8
@@ -132,10 +132,19 @@ func (r *Router) Await(key keyspace.Key, options SearchOptions, onFound func(*Ro
 	return func() { cancel() }
 }
 
+// searchAnyRoute runs onDone after a background search for a current route in scope.
+func (r *Router) searchAnyRoute(scope keyspace.Prefix, onDone func()) {
+	key := keyspace.Prefix{Bits: scope.Bits | r.env.Random().Uint64()>>scope.Length}.FirstKey()
+	r.Search(key, SearchOptions{ConfirmationCount: 1, isBackground: true, scope: scope}, func(*Route, error) { onDone() })
+}
+
 // Search passes the route to key to onDone. If it finds no newer route than a cached one, it passes that.
 func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Route, error)) env.Cancel {
 	if options.Width = max(options.Width, 1); options.IsSuspect {
 		options.ConfirmationCount = refreshConfirmations
+	}
+	if !options.isBackground {
+		options.scope = key.Prefix(ring.MaxDepth)
 	}
 	s := &search{router: r, options: options, key: key, onDone: onDone, baseline: r.FindRoute(key)}
 	s.hedger, s.cancelTimeout = fanout.NewHedger(r.env, r.transport, s.advance), r.env.After(searchTimeout, s.finish)
@@ -191,7 +200,7 @@ func (s *search) finish() {
 }
 
 func (s *search) awaitReply(timeout time.Duration) *fanout.Request {
-	if s.options.isBackground && !s.options.IsSuspect {
+	if s.options.isBackground {
 		timeout *= 4
 	} else if s.options.Width == 1 {
 		// In a large burst, a needless request costs a NAT mapping.
@@ -276,9 +285,11 @@ func (s *search) fetchRoute(source ring.Contact) {
 	s.router.requestRoute(source, s.key, nil, options, func(found *Route, err error) {
 		settle(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
-		isFound := found != nil && found.Config.Prefix.Contains(s.key)
+		isFound := found != nil && found.Config.Prefix.Overlaps(s.options.scope)
 		if isUnchanged {
 			s.addConfirmation(source.ID)
+		} else if isFound && s.options.isBackground {
+			s.finish()
 		} else if isFound {
 			s.router.finishSatisfiedSearches(found.Config.Prefix, true)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 )
 
@@ -13,8 +14,8 @@ const (
 	// maxRetiredRoutes limits the superseded routes that are kept, because their members go on
 	// voting in them during a handoff.
 	maxRetiredRoutes = 16
-	// minIdleTime exceeds the intervals at which passes and watches use their routes.
-	minIdleTime = 3 * passInterval
+	// minIdleTime exceeds the intervals at which monitors and watches use their routes.
+	minIdleTime = 3 * time.Minute
 )
 
 // table is a bounded cache of routes. A route stays until newer ones cover its whole range.
@@ -113,17 +114,21 @@ func (t *table) findOverlapping(prefix keyspace.Prefix) (start, end int) {
 	return start, end
 }
 
-// listOverlapping returns the routes that prefix covers, or else the one that covers it. The caller must not change the result.
-func (t *table) listOverlapping(prefix keyspace.Prefix) []*Route {
-	start := t.findIndex(prefix)
-	end := start
-	for end < len(t.routes) && prefix.Covers(t.routes[end].Config.Prefix) {
-		end++
+// listConfirmed returns the routes of page with a confirmation at or after since: up to message.MaxPageRows that it covers, or
+// else the one that covers it.
+func (t *table) listConfirmed(page keyspace.Prefix, since time.Duration) (routes []*Route) {
+	for _, route := range t.routes[t.findIndex(page):] {
+		if !page.Covers(route.Config.Prefix) || len(routes) == message.MaxPageRows {
+			break
+		}
+		if route.IsConfirmedSince(since) {
+			routes = append(routes, route)
+		}
 	}
-	if covering := t.find(prefix); start == end && covering != nil {
+	if covering := t.find(page); len(routes) == 0 && covering != nil && covering.IsConfirmedSince(since) {
 		return []*Route{covering}
 	}
-	return t.routes[start:end]
+	return routes
 }
 
 // findMedianDepth needs at least one route.

@@ -12,6 +12,7 @@ import (
 func init() {
 	registerTactic(tactic{strategy: "misroute", name: "wrong_route", occasion: "route request", onReply: replyWrongRoute})
 	registerTactic(tactic{strategy: "misroute", name: "false_redirect", occasion: "read", onReply: redirectClient})
+	registerTactic(tactic{strategy: "misroute", name: "false_route_list", occasion: "route list request", onReply: falsifyRouteList})
 	registerTactic(tactic{strategy: "forge", name: "forged_route", occasion: "route request", onReply: forgeRoute})
 }
 
@@ -31,6 +32,21 @@ func replyWrongRoute(c *Colluder, request *rpc.Request, _ message.Message) bool 
 		choices = append(choices, c.oldProofs[index])
 	}
 	request.Reply(routeRequest.BuildReply(pickRandom(c, choices)))
+	return true
+}
+
+// falsifyRouteList claims a fresh confirmation of each route, and for half of them a successor that does not exist.
+func falsifyRouteList(c *Colluder, request *rpc.Request, reply message.Message) bool {
+	honest, isList := reply.(*message.RouteList)
+	if !isList {
+		return false
+	}
+	falsified := new(message.RouteList)
+	for _, listed := range honest.Routes {
+		listed.Ref.Epoch += c.env.Random().Uint64N(2)
+		falsified.Routes = append(falsified.Routes, message.ListedRoute{Ref: listed.Ref})
+	}
+	request.Reply(falsified)
 	return true
 }
 

@@ -20,7 +20,7 @@ var typesByCause = map[string][]string{
 		"key_hot", "attest_request", "attest_ack", "attestation", "sign_request", "signed_vote_reply",
 	},
 	"copies_and_fetches":   {"bulk_record_batch", "record_batch", "record_batch_request"},
-	"routing":              {"route_request", "route_reply", "referral_request", "referral", "route_offer", "page_request", "page_reply"},
+	"routing":              {"route_request", "route_reply", "referral_request", "referral", "route_offer", "route_list_request", "route_list", "page_request", "page_reply"},
 	"relays_and_tunnels":   {"relay", "tunnel"},
 	"writes":               {"write"},
 	"pings_and_heartbeats": {"ping", "pong", "validation", "heartbeat"},

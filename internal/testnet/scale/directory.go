@@ -17,12 +17,14 @@ const (
 	// maxEvictionDelay is how long a real group keeps a member that has left. The model replaces it at once, so
 	// it adds that time to the age of the routes from which rows are made.
 	maxEvictionDelay = 15 * time.Minute
+	// maxSyncDelay is twice the mean time in which a new route reaches a monitor of its page.
+	maxSyncDelay = 8 * time.Minute
 	// replayedRefreshCount refreshes decide the scores of a row.
 	replayedRefreshCount = 5
 	// maxReplayedSources ends a refresh of a row that never settles.
 	maxReplayedSources = 12
 	// maxRouteAge is the length of the history of a group.
-	maxRouteAge = replayedRefreshCount*routing.PageRefreshInterval*5/4 + routing.NeighbourRefreshInterval + maxEvictionDelay
+	maxRouteAge = replayedRefreshCount*routing.PageRefreshInterval*5/4 + maxSyncDelay + maxEvictionDelay
 )
 
 func (s *study) getLayout() directory.Layout { return directory.Layout(s.network.GenesisDepth) }
@@ -51,7 +53,7 @@ func (p *peer) claimLocation() {
 
 // getNeighbourProof returns the route of g that a monitor of the same page held age ago.
 func (g *history) getNeighbourProof(age time.Duration) *ring.Proof {
-	return g.getProof(age + g.study.drawDuration(routing.NeighbourRefreshInterval) + g.study.drawDuration(maxEvictionDelay))
+	return g.getProof(age + g.study.drawDuration(maxSyncDelay) + g.study.drawDuration(maxEvictionDelay))
 }
 
 // replayRow returns the row of g that a long-running peer p holds now. It runs the product's votes on replies at the
@@ -118,6 +120,14 @@ func (p *peer) getPosition() keyspace.Key {
 	return keyspace.Key(p.ID)
 }
 
+func (s *study) listGroupPrefixes(page keyspace.Prefix) (prefixes []keyspace.Prefix) {
+	bitCount := s.network.GenesisDepth - page.Length
+	for index := range uint64(1) << bitCount {
+		prefixes = append(prefixes, page.Extend(index, bitCount))
+	}
+	return prefixes
+}
+
 // loadState gives the member or bootstrap peer p what it would hold to answer m.
 func (p *peer) loadState(m message.Message) {
 	if p.group == nil {
@@ -130,10 +140,9 @@ func (p *peer) loadState(m message.Message) {
 	case *message.ReferralRequest:
 		targets = m.Targets
 	case *message.PageRequest:
-		bitCount := p.study.network.GenesisDepth - m.Page.Length
-		for index := range uint64(1) << bitCount {
-			targets = append(targets, m.Page.Extend(index, bitCount))
-		}
+		targets = p.study.listGroupPrefixes(m.Page)
+	case *message.RouteListRequest:
+		targets = p.study.listGroupPrefixes(m.Page)
 	default:
 		return
 	}
