@@ -92,6 +92,13 @@ func (r *Ranker) GetRTT(id identity.ID) time.Duration {
 	return r.getHistory(id).rtt
 }
 
+// AssumeRTT records a round-trip time to id that the transport has not authenticated. Its own measurements replace that.
+func (r *Ranker) AssumeRTT(id identity.ID, rtt time.Duration) {
+	h := r.getHistory(id)
+	h.rtt = rtt
+	r.histories.Add(id, h)
+}
+
 // EstimateRTT returns the round-trip time to id, or else that to the location which id claims.
 func (r *Ranker) EstimateRTT(id identity.ID, location uint8) time.Duration {
 	return cmp.Or(r.GetRTT(id), r.Distances.EstimateRTT(location), rpc.AssumedRTT)

@@ -9,15 +9,15 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/fanout"
-	"pollen.example/pollen/internal/network/rpc"
-	"pollen.example/pollen/internal/network/tracing"
 )
 
 const (
-	// minSeedPeerCount is the number of seed peers that replace the bootstrap peers in one search.
-	minSeedPeerCount = 6
-	// discoveryWidth is the number of unidentified bootstrap peers of which a path takes the nearest.
-	discoveryWidth = 2
+	// raceWidth is the number of bootstrap peers that a process discovers at once, to find a near one.
+	raceWidth = 8
+	// raceTimeout is the time after which it discovers further ones.
+	raceTimeout = 300 * time.Millisecond
+	// maxBootstrapPeers limits the addresses that host names add during the life of a process.
+	maxBootstrapPeers = 1024
 )
 
 // bootstrapPeer has a zero ID until that is discovered, unless the network file names it.
@@ -27,99 +27,89 @@ type bootstrapPeer struct {
 	rtt time.Duration
 }
 
+// bootstrapSet is Network.Bootstrap with the IDs that were discovered.
+type bootstrapSet struct {
+	peers []bootstrapPeer
+	// discoveries holds the callbacks that wait for the ID of a peer, by its index.
+	discoveries map[int][]func(error)
+	// racedAt is when the latest race began. The waiters run after the next ID, or the end of the last discovery.
+	racedAt time.Duration
+	waiters []func(isFound bool)
+}
+
 func (r *Router) listBootstrapContacts() []ring.Contact {
-	contacts := make([]ring.Contact, len(r.bootstrap))
-	for index, peer := range r.bootstrap {
+	contacts := make([]ring.Contact, len(r.bootstrap.peers))
+	for index, peer := range r.bootstrap.peers {
 		contacts[index] = peer.Contact
 	}
 	return contacts
 }
 
-// rankBootstrapPeers returns the indexes of all bootstrap peers, the nearest and most reliable first.
-func (r *Router) rankBootstrapPeers() []int {
-	costs := make([]time.Duration, len(r.bootstrap))
-	for index, peer := range r.bootstrap {
-		costs[index] = cmp.Or(peer.rtt, rpc.AssumedRTT)
-		if hasID(peer.Contact) {
-			costs[index] = cmp.Or(r.ranker.GetRTT(peer.ID), costs[index])
+// findBootstrapPeer returns the bootstrap peer with a known ID, outside excluded, that will probably answer first.
+func (r *Router) findBootstrapPeer(excluded map[identity.ID]bool) (best ring.Contact, isFound bool) {
+	var lowestCost time.Duration
+	for _, index := range r.env.Random().Perm(len(r.bootstrap.peers)) {
+		contact := r.bootstrap.peers[index].Contact
+		if !hasID(contact) || excluded[contact.ID] {
+			continue
 		}
-		if r.ranker.HasFailedRecently(peer.ID) {
-			costs[index] += fanout.Penalty
+		cost := r.referrals.estimateTimeout(contact)
+		if r.ranker.HasFailedRecently(contact.ID) {
+			cost += fanout.Penalty
+		}
+		if !isFound || cost < lowestCost {
+			best, lowestCost, isFound = contact, cost, true
 		}
 	}
-	indexes := r.env.Random().Perm(len(r.bootstrap))
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
-	return indexes
+	return best, isFound
 }
 
-// chooseEntryPeers sets the peers at which a path can start without a cached route. Background
-// searches spare the bootstrap peers and the supervisor, whose load would grow with the network.
-func (s *search) chooseEntryPeers() {
-	r := s.router
-	if s.options.isBackground && r.options.ListSeedPeers != nil {
-		seedPeers := r.options.ListSeedPeers()
-		for _, index := range r.env.Random().Perm(len(seedPeers)) {
-			s.seedPeers = append(s.seedPeers, seedPeers[index])
-		}
-	}
-	if len(s.seedPeers) >= minSeedPeerCount {
-		return
-	}
-	s.bootstrapOrder, s.supervisors = r.rankBootstrapPeers(), r.network.RankSigners(s.key.Prefix(ring.MaxDepth))
+// isRacing reports whether the ID of a further bootstrap peer will probably arrive soon.
+func (r *Router) isRacing() bool {
+	return len(r.bootstrap.discoveries) > 0 && env.IsRecent(r.bootstrap.racedAt, r.env.Now(), raceTimeout)
 }
 
-// askEntryPeer starts a path at a seed or bootstrap peer, and reports whether one was left.
-func (s *search) askEntryPeer() bool {
-	if len(s.seedPeers) > 0 && len(s.bootstrapOrder) == 0 {
-		s.requestReferral(hop{Contact: takeFirst(&s.seedPeers)})
+// startRace discovers random bootstrap peers whose IDs are unknown, unless isRacing is true already, and returns isRacing.
+func (r *Router) startRace(isBackground bool) bool {
+	b, startedCount := &r.bootstrap, 0
+	if r.isRacing() {
 		return true
 	}
-	if len(s.bootstrapOrder) == 0 || !s.hasBudget(true) {
-		return false
+	for _, index := range r.env.Random().Perm(len(b.peers)) {
+		if startedCount < raceWidth && !hasID(b.peers[index].Contact) && b.discoveries[index] == nil && r.hasBudget(true, isBackground) {
+			startedCount++
+			r.discoverBootstrapID(index, func(error) {})
+		}
 	}
-	if hasID(s.router.bootstrap[s.bootstrapOrder[0]].Contact) {
-		s.requestReferral(hop{Contact: s.router.bootstrap[takeFirst(&s.bootstrapOrder)].Contact})
-		return true
-	}
-	discovery, hasAnswer := s.awaitReply(s.router.ranker.EstimateTimeout(identity.ID{})), false
-	for range min(discoveryWidth, len(s.bootstrapOrder)) {
-		index := takeFirst(&s.bootstrapOrder)
-		s.options.Trace.Emit(tracing.Route, identity.ID{}, "discover bootstrap peer %s", s.router.bootstrap[index].Address)
-		s.outstandingCount++
-		s.router.discoverBootstrapID(index, func(err error) {
-			s.outstandingCount--
-			switch {
-			case err != nil || s.state != searchRunning:
-			case hasAnswer:
-				s.bootstrapOrder = slices.Insert(s.bootstrapOrder, 0, index)
-			default:
-				hasAnswer = true
-				discovery.End()
-				s.requestReferral(hop{Contact: s.router.bootstrap[index].Contact})
-			}
-			s.advance()
-		})
-	}
-	return true
+	return r.isRacing()
 }
 
-// discoverBootstrapID runs onDone when the bootstrap peer with index has sent its ID. Concurrent
-// searches share one discovery.
+// discoverBootstrapID runs onDone when the bootstrap peer with index has sent its ID. Concurrent callers share one discovery.
 func (r *Router) discoverBootstrapID(index int, onDone func(error)) {
-	if r.discoveries[index] = append(r.discoveries[index], onDone); len(r.discoveries[index]) > 1 {
+	b := &r.bootstrap
+	b.discoveries[index] = append(b.discoveries[index], onDone)
+	if len(b.discoveries[index]) > 1 {
 		return
 	}
-	startedAt, settle := r.env.Now(), r.chargeRequest(r.bootstrap[index].Contact)
-	r.transport.Discover(r.bootstrap[index].Address, routeTimeout, func(id identity.ID, err error) {
+	startedAt, settle := r.env.Now(), r.chargeRequest(b.peers[index].Contact)
+	b.racedAt = max(startedAt, 1)
+	r.transport.Discover(b.peers[index].Address, routeTimeout, func(id identity.ID, err error) {
 		settle(err == nil)
-		waiting := r.discoveries[index]
-		delete(r.discoveries, index)
+		callbacks, waiters := b.discoveries[index], b.waiters
+		delete(b.discoveries, index)
 		if err == nil {
-			peer, rtt := &r.bootstrap[index], max(r.env.Now()-startedAt, 1)
+			peer, rtt := &b.peers[index], max(r.env.Now()-startedAt, 1)
 			peer.ID, peer.rtt = id, min(cmp.Or(peer.rtt, rtt), rtt)
+			r.ranker.AssumeRTT(id, peer.rtt)
 		}
-		for _, onDone := range waiting {
+		for _, onDone := range callbacks {
 			onDone(err)
+		}
+		if err == nil || len(b.discoveries) == 0 {
+			b.waiters = nil
+			for _, wake := range waiters {
+				wake(err == nil)
+			}
 		}
 	})
 }
@@ -130,25 +120,23 @@ func (r *Router) forgetBootstrapID(silent ring.Contact) {
 	if env.IsRecent(r.transport.GetLink(silent.ID).LastReceived, r.env.Now(), searchTimeout) {
 		return
 	}
-	for index, contact := range r.bootstrap {
-		if contact.ID == silent.ID && contact.Address == silent.Address {
-			r.bootstrap[index] = bootstrapPeer{Contact: ring.Contact{Address: contact.Address}}
+	for index, peer := range r.bootstrap.peers {
+		if peer.ID == silent.ID && peer.Address == silent.Address {
+			r.bootstrap.peers[index] = bootstrapPeer{Contact: ring.Contact{Address: peer.Address}}
 		}
 	}
 }
 
-// maxBootstrapPeers limits the addresses that host names add during the life of a process.
-const maxBootstrapPeers = 1024
-
 // AddBootstrapPeers adds those of contacts whose addresses are new.
 func (r *Router) AddBootstrapPeers(contacts []ring.Contact) {
+	b := &r.bootstrap
 	for _, contact := range contacts {
 		switch {
-		case slices.ContainsFunc(r.bootstrap, func(known bootstrapPeer) bool { return known.Address == contact.Address }):
-		case len(r.bootstrap) < maxBootstrapPeers:
-			r.bootstrap = append(r.bootstrap, bootstrapPeer{Contact: contact})
+		case slices.ContainsFunc(b.peers, func(known bootstrapPeer) bool { return known.Address == contact.Address }):
+		case len(b.peers) < maxBootstrapPeers:
+			b.peers = append(b.peers, bootstrapPeer{Contact: contact})
 		default:
-			r.bootstrap[r.env.Random().IntN(len(r.bootstrap))] = bootstrapPeer{Contact: contact}
+			b.peers[r.env.Random().IntN(len(b.peers))] = bootstrapPeer{Contact: contact}
 		}
 	}
 }

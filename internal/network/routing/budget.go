@@ -71,7 +71,7 @@ func (r *Router) chargeRequest(to ring.Contact) (settle func(isAnswered bool)) {
 }
 
 func (r *Router) isCentral(peer ring.Contact) bool {
-	for _, bootstrap := range r.bootstrap {
+	for _, bootstrap := range r.bootstrap.peers {
 		if bootstrap.Address == peer.Address {
 			return true
 		}

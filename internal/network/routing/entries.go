@@ -2,10 +2,12 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/directory"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -19,6 +21,8 @@ const (
 	rowEntryCount = 6
 	// entrySize is about the encoding of an entry point, in bytes.
 	entrySize = 41
+	// entryTimeout is the time without a referral after which a lookup needs the route.
+	entryTimeout = time.Second
 )
 
 // Entry is a probable monitor of a group. Nothing proves that it is a member.
@@ -59,14 +63,13 @@ func (r *Router) rankEntries(contacts []ring.Contact) []Entry {
 // AwaitEntries passes entry points of the group of key to onEntries, never from inside the call. Unless those are
 // from a current route or row, it can run onEntries again with further ones, until it is cancelled.
 func (r *Router) AwaitEntries(key keyspace.Key, trace tracing.Tracer, onEntries func([]Entry)) env.Cancel {
-	query := &entryQuery{router: r, key: key, trace: trace, onEntries: onEntries}
-	row := r.findOwnRow(key)
+	query, row := &entryQuery{router: r, key: key, trace: trace, onEntries: onEntries}, r.findOwnRow(key)
 	isKnown := row.Prefix.Contains(key) && len(row.Entries) > 0
 	if isKnown {
-		query.cancelDelivery = r.env.After(0, func() { query.deliver(row.Entries) })
+		r.env.After(0, func() { query.deliver(row.Entries) })
 	}
 	if !isKnown || !row.IsConfirmed {
-		r.referrals.add(query)
+		query.requestReferrals()
 	}
 	r.pages.noteLookup()
 	return query.cancel
@@ -74,10 +77,79 @@ func (r *Router) AwaitEntries(key keyspace.Key, trace tracing.Tracer, onEntries 
 
 // AwaitReferrals is AwaitEntries after the entries of the local row or route have failed. It asks near peers of other groups.
 func (r *Router) AwaitReferrals(key keyspace.Key, trace tracing.Tracer, onEntries func([]Entry)) env.Cancel {
-	query := &entryQuery{router: r, key: key, trace: trace, onEntries: onEntries, hasFailed: true}
-	r.referrals.add(query)
+	query := &entryQuery{router: r, key: key, trace: trace, onEntries: onEntries}
+	query.requestReferrals()
 	r.pages.suspectPage(key)
 	return query.cancel
+}
+
+// entryQuery is one call of AwaitEntries or AwaitReferrals.
+type entryQuery struct {
+	router       *Router
+	key          keyspace.Key
+	trace        tracing.Tracer
+	onEntries    func([]Entry)
+	delivered    []identity.ID
+	isCancelled  bool
+	cancelSearch env.Cancel
+}
+
+func (q *entryQuery) cancel() {
+	q.isCancelled = true
+	q.cancelSearch.Stop()
+}
+
+// deliver passes those of contacts to onEntries that it has not had yet.
+func (q *entryQuery) deliver(contacts []ring.Contact) {
+	var added []ring.Contact
+	for _, contact := range contacts {
+		if !slices.Contains(q.delivered, contact.ID) {
+			added, q.delivered = append(added, contact), append(q.delivered, contact.ID)
+		}
+	}
+	if len(added) > 0 && !q.isCancelled {
+		q.onEntries(q.router.rankEntries(added))
+	}
+}
+
+// requestReferrals starts a search that ends with the first row of the key. If that fails, it takes the entries from the route.
+func (q *entryQuery) requestReferrals() {
+	r := q.router
+	options := SearchOptions{Width: MaxWidth, IsSuspect: true, Trace: q.trace, onRow: q.deliver, scope: q.key.Prefix(ring.MaxDepth)}
+	s := r.newSearch(q.key, options, entryTimeout+2*r.transport.GetQueueDelay(), func(*Route, error) {
+		q.cancelSearch = r.Await(q.key, SearchOptions{Width: MaxWidth, Trace: q.trace}, func(route *Route) {
+			q.deliver(route.buildRow(r.env.Now(), r.ranker.Distances, maxListedEntries).Entries)
+		})
+	})
+	r.entrySearchCount++
+	isBurst := r.entrySearchCount > message.MaxReferralTargets
+	// Bootstrap peers rarely collude, but know only one section of a large ring.
+	s.referrers = r.listReferrers(q.key)
+	s.prefersBootstrap = len(s.referrers) == 0 || isBurst && r.estimateLayout().FindSection(q.key).Length == 0
+	for _, isNarrower := range []bool{isBurst, s.prefersBootstrap} {
+		if isNarrower {
+			s.options.Width--
+		}
+	}
+	q.cancelSearch = s.stop
+	s.start()
+}
+
+// listReferrers returns near peers from confirmed rows: those of the row that is closest to key. If that is the row of key, it
+// returns in turn those of another page, in case the local one is false, and those of the sibling, which hold the route.
+func (r *Router) listReferrers(key keyspace.Key) (contacts []ring.Contact) {
+	rows := []directory.Row{r.findOwnRow(key)}
+	if own := rows[0].Prefix; own.Contains(key) && own.Length > 0 {
+		distant := keyspace.Prefix{Bits: own.Bits ^ 1<<(keyspace.MaxPrefixLength-1-r.estimateLayout().FindSection(key).Length)}
+		rows = []directory.Row{r.findOwnRow(distant.FirstKey()), r.findOwnRow(own.Sibling().FirstKey())}
+	}
+	for index := range rowEntryCount {
+		row, position := rows[index%len(rows)], index/len(rows)
+		if position < len(row.Entries) && row.IsConfirmed && !row.Prefix.Contains(key) {
+			contacts = append(contacts, row.Entries[position])
+		}
+	}
+	return contacts
 }
 
 // findOwnRow is findRow for a lookup of the local process, which also tries a route that has long been unconfirmed.

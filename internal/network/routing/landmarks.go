@@ -45,7 +45,7 @@ func (r *Router) measureDistances(round int) {
 func (r *Router) updateDistances(landmarks []directory.Landmark) {
 	var distances directory.Distances
 	for _, landmark := range landmarks {
-		if rtt := r.bootstrap[landmark.Index].rtt; rtt != 0 {
+		if rtt := r.bootstrap.peers[landmark.Index].rtt; rtt != 0 {
 			milliseconds := uint16(min(rtt.Milliseconds()+1, math.MaxUint16))
 			distances = append(distances, message.Distance{Location: landmark.Location, Milliseconds: milliseconds})
 		}

@@ -32,11 +32,11 @@ func (r *Router) OfferRoute(ref ring.Ref) {
 	if !directory.Layout(ref.Prefix.Length).HasOnePage() {
 		return
 	}
-	for _, index := range random.Perm(len(r.bootstrap))[:min(offerWidth, len(r.bootstrap))] {
+	for _, index := range random.Perm(len(r.bootstrap.peers))[:min(offerWidth, len(r.bootstrap.peers))] {
 		// A known ID is obsolete if the bootstrap peer has lost its disk.
 		r.discoverBootstrapID(index, func(err error) {
 			if err == nil {
-				r.transport.Send(r.bootstrap[index].Contact, offer)
+				r.transport.Send(r.bootstrap.peers[index].Contact, offer)
 			}
 		})
 	}

@@ -1,20 +1,27 @@
 package routing
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/format/directory"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/fanout"
-	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/tracing"
 )
 
-// Every entryPeriod-th path starts at a bootstrap or seed peer.
-const entryPeriod = 4
+const (
+	// Every entryPeriod-th path starts at a bootstrap or seed peer.
+	entryPeriod = 4
+	// minSeedPeerCount is the number of seed peers that replace the bootstrap peers in one search.
+	minSeedPeerCount = 6
+	// maxBootstrapBacklog is the number of rows at which a burst waits for the ID of another bootstrap peer.
+	maxBootstrapBacklog = 12 * message.MaxReferralTargets
+)
 
 // hop is a peer on a path.
 type hop struct {
@@ -30,17 +37,28 @@ func (s *search) startPath() bool {
 	}
 	position := s.pathCount % entryPeriod
 	prefersEntry := position == entryPeriod-1 || s.options.IsRetry && s.pathCount == 0
+	if s.prefersBootstrap {
+		prefersEntry = !prefersEntry
+	}
 	// After a long absence, most unconfirmed routes have lost all their members.
-	hasStarted := prefersEntry && s.askEntryPeer() || s.askRowEntry() || s.askGroup(position == 0) || s.askEntryPeer() || s.askGroup(true) || s.askSpare()
+	hasStarted := prefersEntry && s.askEntryPeer() || s.askReferrer() || s.askGroup(position == 0) || s.askEntryPeer() || s.askGroup(true) || s.askSpare()
 	if hasStarted {
 		s.pathCount++
 	}
 	return hasStarted
 }
 
-// addDirectoryRow lets the search begin at the key's group, or in its section.
-func (s *search) addDirectoryRow() {
+// chooseFirstPeers lets a search for a route begin at the key's group, or in its section. Background searches
+// spare the bootstrap peers and the supervisors, whose load would grow with the network.
+func (s *search) chooseFirstPeers() {
 	r, target := s.router, s.key.Prefix(ring.MaxDepth)
+	if s.options.isBackground && r.options.ListSeedPeers != nil {
+		s.seedPeers = slices.Clone(r.options.ListSeedPeers())
+		r.env.Random().Shuffle(len(s.seedPeers), reflect.Swapper(s.seedPeers))
+	}
+	if len(s.seedPeers) < minSeedPeerCount {
+		s.seedPeers, s.supervisors = nil, r.network.RankSigners(target)
+	}
 	row := r.pages.findRow(target)
 	var contacts []ring.Contact
 	for _, entry := range r.rankEntries(row.Entries[:min(len(row.Entries), MaxWidth)]) {
@@ -49,21 +67,52 @@ func (s *search) addDirectoryRow() {
 		}
 	}
 	if row.Prefix.Covers(target) && s.baseline == nil {
-		s.backups = contacts
+		s.backups, s.referrers = contacts, r.listReferrers(s.key)
 		return
 	}
 	closest := r.findClosestRoute(target)
 	if closest == nil || directory.RankPrefix(row.Prefix, target) >= directory.RankPrefix(closest.Config.Prefix, target) {
-		s.rowEntries = contacts
+		s.referrers = contacts
 	}
 }
 
-func (s *search) askRowEntry() bool {
+func (s *search) askReferrer() bool {
+	s.referrers = slices.DeleteFunc(s.referrers, func(referrer ring.Contact) bool { return s.asked[referrer.ID] })
 	// A refresh begins with the known members, one of which must confirm the route.
-	if len(s.rowEntries) == 0 || s.baseline != nil && !s.options.IsSuspect && s.pathCount < s.options.ConfirmationCount {
+	if len(s.referrers) == 0 || s.baseline != nil && !s.options.IsSuspect && s.pathCount < s.options.ConfirmationCount {
 		return false
 	}
-	s.requestReferral(hop{Contact: takeFirst(&s.rowEntries)})
+	s.requestReferral(hop{Contact: takeFirst(&s.referrers)})
+	return true
+}
+
+// askEntryPeer starts a path at a seed or bootstrap peer, and reports whether one was left.
+func (s *search) askEntryPeer() bool {
+	r := s.router
+	if len(s.seedPeers) > 0 {
+		s.requestReferral(hop{Contact: takeFirst(&s.seedPeers)})
+		return true
+	}
+	if s.seedPeers != nil || !s.hasBudget(true) {
+		return false
+	}
+	contact, isFound := r.findBootstrapPeer(s.asked)
+	if isFound && (r.referrals.backlogs[contact.ID] < maxBootstrapBacklog || !r.isRacing()) {
+		s.requestReferral(hop{Contact: contact})
+		return true
+	}
+	if !r.startRace(s.options.isBackground) {
+		return false
+	}
+	s.options.Trace.Emit(tracing.Route, identity.ID{}, "discover a bootstrap peer")
+	race := s.hedger.Add(raceTimeout)
+	s.outstandingCount++
+	r.bootstrap.waiters = append(r.bootstrap.waiters, func(isFound bool) {
+		if isFound && s.state == searchRunning {
+			s.askEntryPeer()
+		}
+		s.endRequest(race, identity.ID{}, nil)
+	})
 	return true
 }
 
@@ -122,34 +171,30 @@ func (s *search) countCommonBits(prefix keyspace.Prefix) int {
 func (s *search) requestReferral(to hop) {
 	r := s.router
 	s.options.Trace.Emit(tracing.Route, to.ID, "request referral from %s", to.Address)
-	m := &message.ReferralRequest{Targets: []keyspace.Prefix{s.key.Prefix(ring.MaxDepth)}, Distances: r.ranker.Distances, EntryCount: rowEntryCount}
+	var held *ring.Ref
 	if s.baseline != nil {
-		m.Held = &s.baseline.Config.Ref
+		held = &s.baseline.Config.Ref
 	}
-	// Without cached routes there may be no other first peer, so the request is retransmitted.
-	options := rpc.CallOptions{Timeout: routeTimeout, Once: to.index > 0 || len(r.table.routes) > 0, IsNamedByRequester: to.index > 0}
-	options.ReplySize = rowEntryCount * entrySize
-	request := s.awaitReply(r.ranker.EstimateTimeout(to.ID))
+	request := s.awaitReply(r.referrals.estimateTimeout(to.Contact))
 	s.asked[to.ID] = true
 	s.outstandingCount++
-	settle := r.chargeRequest(to.Contact)
-	rpc.Call(r.transport, to.Contact, m, options, func(referral *message.Referral, err error) {
-		settle(err == nil)
-		if err != nil {
-			r.forgetBootstrapID(to.Contact)
-		} else if s.state == searchRunning && len(referral.Rows) > 0 {
-			s.followReferral(to, referral.Rows[0])
+	r.referrals.requestRow(to, s.key.Prefix(ring.MaxDepth), held, func(row message.Row, err error) {
+		switch {
+		case len(row.Entries) == 0:
+		case s.options.onRow != nil && row.Prefix.Contains(s.key):
+			s.stop()
+			s.options.onRow(row.Entries)
+		case s.state == searchRunning:
+			s.followReferral(to, row)
 		}
-		s.endRequest(request, to.ID, err == nil, err)
+		s.endRequest(request, to.ID, err)
 	})
 }
 
 // followReferral continues the path of from at one entry of row, and keeps the others for later.
 func (s *search) followReferral(from hop, row message.Row) {
 	isOwner := row.Prefix.Overlaps(s.options.scope)
-	entries := slices.DeleteFunc(row.Entries, func(entry ring.Contact) bool {
-		return !rpc.IsContactInScope(from.Contact, entry) || s.fetched[entry.ID] || !isOwner && s.asked[entry.ID]
-	})
+	entries := slices.DeleteFunc(row.Entries, func(entry ring.Contact) bool { return s.fetched[entry.ID] || !isOwner && s.asked[entry.ID] })
 	s.options.Trace.Emit(tracing.Route, from.ID, "hop to %s", row.Prefix)
 	switch {
 	case isOwner:

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -66,37 +67,34 @@ type Router struct {
 	options   Options
 	table     table
 	ranker    *fanout.Ranker
-	// bootstrap is Network.Bootstrap with the IDs that were discovered.
-	bootstrap []bootstrapPeer
+	bootstrap bootstrapSet
 	// isMeasuring is set once the measurement of ranker.Distances has begun.
 	isMeasuring bool
 	location    uint8
 	pages       pageSet
 	referrals   referralQueue
-	// discoveries holds the callbacks that wait for the ID of a bootstrap peer, by its index.
-	discoveries map[int][]func(error)
 	// hintedAt is when the local member last shed a read of a hot key.
 	hintedAt time.Duration
 	// peerBudget is for all requests of searches, and centralBudget also for those to bootstrap peers and supervisors.
 	peerBudget, centralBudget requestBudget
 	// running and waiting hold the unfinished searches.
 	running, waiting []*search
+	// entrySearchCount is the number of other searches, which need only entries.
+	entrySearchCount int
 }
 
 // New registers a Router in mux.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, options Options) *Router {
 	r := &Router{
-		env: e, transport: t, network: network, options: options, discoveries: map[int][]func(error){},
+		env: e, transport: t, network: network, options: options, bootstrap: bootstrapSet{discoveries: map[int][]func(error){}},
 		table:  table{capacity: cmp.Or(options.MaxRoutes, defaultMaxRoutes), evictsIdle: options.MaxRoutes == 0, byPrefix: map[keyspace.Prefix]*Route{}},
 		ranker: fanout.NewRanker(e, t),
 	}
 	if options.OwnPrefixes == nil {
 		r.options.OwnPrefixes = func() []keyspace.Prefix { return nil }
 	}
-	r.pages.router, r.referrals.router = r, r
-	for _, contact := range network.Bootstrap {
-		r.bootstrap = append(r.bootstrap, bootstrapPeer{Contact: contact})
-	}
+	r.pages.router, r.referrals = r, referralQueue{router: r, backlogs: map[identity.ID]int{}}
+	r.AddBootstrapPeers(network.Bootstrap)
 	for _, proof := range options.Routes {
 		if proof.Verify(network) == nil {
 			r.store(proof, 0)
@@ -205,8 +203,8 @@ func (r *Router) SampleContacts(count int) (sample []ring.Contact) {
 		}
 		add(contact)
 	}
-	for _, index := range random.Perm(len(r.bootstrap)) {
-		add(r.bootstrap[index].Contact)
+	for _, index := range random.Perm(len(r.bootstrap.peers)) {
+		add(r.bootstrap.peers[index].Contact)
 	}
 	return sample
 }

@@ -52,6 +52,8 @@ type SearchOptions struct {
 	// isBackground saves bytes at the cost of latency. Such a search ends with any new route that overlaps scope.
 	isBackground bool
 	scope        keyspace.Prefix
+	// onRow, if set, ends the search without a route at the first row of the key. It also gets the rows that arrive later.
+	onRow func(entries []ring.Contact)
 }
 
 type searchState uint8
@@ -82,13 +84,11 @@ type search struct {
 	asked, fetched map[identity.ID]bool
 	// pathCounts holds the number of paths that began in each cached group.
 	pathCounts map[*Route]int
-	// seedPeers, spares and bootstrapOrder hold further first peers of paths: from Options.ListSeedPeers,
-	// from referrals, and indexes of Router.bootstrap.
-	seedPeers []ring.Contact
-	// rowEntries are those of the closest directory row, and precede the other first peers.
-	rowEntries     []ring.Contact
-	spares         []hop
-	bootstrapOrder []int
+	// The first peers of further paths: entries of local rows, those of Options.ListSeedPeers, and unused ones of referrals.
+	referrers, seedPeers []ring.Contact
+	spares               []hop
+	// prefersBootstrap starts the first paths at bootstrap peers.
+	prefersBootstrap bool
 	// supervisors are the last peers to ask for the route.
 	supervisors []ring.Contact
 	// sources holds the first entry of each row of the key. backups holds the other entries, and the peers that have
@@ -146,8 +146,8 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 	if !options.isBackground {
 		options.scope = key.Prefix(ring.MaxDepth)
 	}
-	s := &search{router: r, options: options, key: key, onDone: onDone, baseline: r.FindRoute(key)}
-	s.hedger, s.cancelTimeout = fanout.NewHedger(r.env, r.transport, s.advance), r.env.After(searchTimeout, s.finish)
+	s := r.newSearch(key, options, searchTimeout, onDone)
+	s.baseline = r.FindRoute(key)
 	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
 	if s.baseline != nil && (options.ConfirmationCount == 0 || options.IsSuspect && env.IsRecent(s.baseline.searchedAt, r.env.Now(), interval)) {
 		s.finish()
@@ -161,21 +161,31 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 	}
 }
 
+func (r *Router) newSearch(key keyspace.Key, options SearchOptions, timeout time.Duration, onDone func(*Route, error)) *search {
+	s := &search{router: r, options: options, key: key, onDone: onDone}
+	s.hedger, s.cancelTimeout = fanout.NewHedger(r.env, r.transport, s.advance), r.env.After(timeout, s.finish)
+	return s
+}
+
 func (s *search) start() {
 	s.state, s.asked, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
 	s.fetched = maps.Clone(s.asked)
-	s.chooseEntryPeers()
-	s.addDirectoryRow()
+	if s.options.onRow == nil {
+		s.chooseFirstPeers()
+	}
 	s.widening = s.awaitReply(s.estimatePathTimeout())
 	s.advance()
 }
 
 // stop ends the search without a result.
 func (s *search) stop() {
+	r, isSelf := s.router, func(other *search) bool { return other == s }
+	if s.state == searchRunning && s.options.onRow != nil {
+		r.entrySearchCount--
+	}
 	s.state = searchDone
 	s.cancelTimeout.Stop()
 	s.hedger.Stop()
-	r, isSelf := s.router, func(other *search) bool { return other == s }
 	r.running, r.waiting = slices.DeleteFunc(r.running, isSelf), slices.DeleteFunc(r.waiting, isSelf)
 }
 
@@ -293,7 +303,8 @@ func (s *search) fetchRoute(source ring.Contact) {
 		} else if isFound {
 			s.router.finishSatisfiedSearches(found.Config.Prefix, true)
 		}
-		s.endRequest(fetch, source.ID, isUnchanged || isFound, err)
+		s.router.ranker.AddOutcome(source.ID, isUnchanged || isFound)
+		s.endRequest(fetch, source.ID, err)
 	})
 }
 
@@ -309,10 +320,9 @@ func (s *search) addConfirmation(id identity.ID) {
 	}
 }
 
-func (s *search) endRequest(request *fanout.Request, id identity.ID, isUseful bool, err error) {
+func (s *search) endRequest(request *fanout.Request, id identity.ID, err error) {
 	request.End()
 	s.outstandingCount--
-	s.router.ranker.AddOutcome(id, isUseful)
 	if err != nil && s.state == searchRunning {
 		s.options.Trace.Emit(tracing.Rejected, id, "%v", err)
 	}
