@@ -121,12 +121,14 @@ func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteRepl
 	x.voteReplies[slot] = voteReply
 	x.addRecord(voteReply.Record)
 	if isFirst && x.isNewer(slot) {
-		if x.newerVoteCount++; x.newerVoteCount%sourceStep == 1 {
+		x.newerVoteCount++
+		if x.newerVoteCount%sourceStep == 1 {
 			x.askMember(slot, true)
 		}
 	}
 	if isFirst && x.client.router.FindRef(voteReply.Ref) == nil {
-		if x.unprovenVoteCount++; x.unprovenVoteCount%sourceStep == 0 {
+		x.unprovenVoteCount++
+		if x.unprovenVoteCount%sourceStep == 0 {
 			x.fetchConfiguration(slot)
 		}
 	}

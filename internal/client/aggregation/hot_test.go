@@ -224,7 +224,8 @@ func TestReaderAsksSuggestedRootsAtOnceUntilOneHasDelivered(t *testing.T) {
 	static.SendHints(h.Members, suggestRoots)
 	withheldCount := 0
 	counts := countAttestRequests(h.Aggregators, func(_ *static.Peer, request *rpc.Request, _ message.Tier) bool {
-		if withheldCount++; withheldCount < message.MaxSuggestions {
+		withheldCount++
+		if withheldCount < message.MaxSuggestions {
 			request.Reply(&message.AttestAck{})
 			return true
 		}

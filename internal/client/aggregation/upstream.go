@@ -89,7 +89,8 @@ func (u *upstream) handleRefusal(from aggregatorContact, refusal *message.KeyHot
 	}
 	u.usesRoutes = true
 	u.addSuggestions(from.Address.Addr(), from.tier+1, refusal.Aggregators[:min(len(refusal.Aggregators), 1)])
-	if u.refusalCounts[from.tier]++; u.refusalCounts[from.tier] >= minTierRefusals {
+	u.refusalCounts[from.tier]++
+	if u.refusalCounts[from.tier] >= minTierRefusals {
 		u.minTier = max(u.minTier, from.tier+1)
 	}
 }
@@ -174,7 +175,8 @@ func (u *upstream) replaceAggregator(x *attestCall) {
 	if !u.needsRequest(u.minTier) {
 		return
 	}
-	if u.failureCount++; u.failureCount <= fastRetryCount {
+	u.failureCount++
+	if u.failureCount <= fastRetryCount {
 		u.queue.scheduleBatch(0)
 	} else {
 		u.queue.scheduleBatch(env.AddJitter(u.queue.client.env, slowRetryDelay))

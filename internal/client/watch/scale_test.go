@@ -108,7 +108,8 @@ func TestMaxWatchesStayCurrent(t *testing.T) {
 		watcher.Client.Watch(record.DeriveKey(c.Owner.ID(), fmt.Sprint(index)), func(result lookup.GetResult) {
 			require.NoError(t, result.Err)
 			latest[index] = result
-			if resultCount++; resultCount == 1000 || resultCount == len(latest) {
+			resultCount++
+			if resultCount == 1000 || resultCount == len(latest) {
 				t.Log(resultCount, "first states after", c.Now()-startedAt)
 			}
 		})

@@ -155,7 +155,8 @@ func (s *Set) removeListener(w *watch, removed *listener) {
 	if !removed.isAuxiliary {
 		s.listenerCount--
 	}
-	if w.listeners = slices.Delete(w.listeners, index, index+1); len(w.listeners) > 0 {
+	w.listeners = slices.Delete(w.listeners, index, index+1)
+	if len(w.listeners) > 0 {
 		return
 	}
 	w.stop()
@@ -215,7 +216,8 @@ func (s *Set) allocateSerial() uint64 {
 
 // getNetworkTime returns the estimate of the reader, and renews it in the group of key if necessary.
 func (s *Set) getNetworkTime(key keyspace.Key) (now time.Time, isRecent bool) {
-	if now, isRecent = s.reader.EstimateNetworkTime(); !isRecent && !s.isMeasuringTime {
+	now, isRecent = s.reader.EstimateNetworkTime()
+	if !isRecent && !s.isMeasuringTime {
 		s.isMeasuringTime = true
 		s.reader.GetNetworkTime(key, 0, func(_ time.Time, err error) {
 			if err == nil {

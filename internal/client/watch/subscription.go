@@ -220,7 +220,8 @@ func (w *watch) startReview(s *subscription) {
 			// Listing versions have no order, so only the latest notification can be compared.
 			version = s.notification.Version
 		}
-		switch s.cancelReview = nil; {
+		s.cancelReview = nil
+		switch {
 		case record.IsChange(w.key, version, w.version):
 			w.schedulePoll(0)
 			s.movesAt = 0

@@ -92,7 +92,8 @@ func (w *watch) schedulePoll(delay time.Duration) {
 }
 
 func (w *watch) poll() {
-	if w.cancelPoll = nil; w.cancelRead != nil {
+	w.cancelPoll = nil
+	if w.cancelRead != nil {
 		w.schedulePoll(minPollDelay)
 	} else if !w.isDue {
 		w.isDue = true
@@ -139,7 +140,8 @@ func (w *watch) reviewResult(result Result, isConfirmed bool) (isAccepted bool) 
 	// A version that the client has returned is its minimum, confirmed or not.
 	isCurrent := version.Compare(w.version) >= 0 && (isConfirmed || version == w.set.reader.GetMinVersion(w.key))
 	isAccepted = result.Err == nil && (isCurrent || result.Listing != nil)
-	if w.unconfirmed = version; isAccepted {
+	w.unconfirmed = version
+	if isAccepted {
 		w.unconfirmed = record.Version{}
 	} else if result.Err == nil {
 		w.unconfirmedCount++

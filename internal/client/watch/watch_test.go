@@ -28,7 +28,8 @@ type scriptedReader struct {
 
 func (r *scriptedReader) ReadQuorum(_ keyspace.Key, ignored record.Version, onDone func(Result, bool)) env.Cancel {
 	index := len(r.ignoredSequences)
-	if r.ignoredSequences = append(r.ignoredSequences, ignored.Sequence); index >= len(r.results) {
+	r.ignoredSequences = append(r.ignoredSequences, ignored.Sequence)
+	if index >= len(r.results) {
 		return func() {}
 	}
 	return r.env.After(0, func() { onDone(r.results[index], false) })

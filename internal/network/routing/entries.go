@@ -126,8 +126,8 @@ func (q *entryQuery) requestReferrals() {
 	// Bootstrap peers rarely collude, but know only one section of a large ring.
 	s.referrers = r.listReferrers(q.key)
 	s.prefersBootstrap = len(s.referrers) == 0 || isBurst && r.estimateLayout().FindSection(q.key).Length == 0
-	for _, isNarrower := range []bool{isBurst, s.prefersBootstrap} {
-		if isNarrower {
+	for _, reducesWidth := range []bool{isBurst, s.prefersBootstrap} {
+		if reducesWidth {
 			s.options.Width--
 		}
 	}

@@ -80,7 +80,8 @@ func (s *pageSet) suspectPage(key keyspace.Key) {
 // noteLookup starts the upkeep of a client that makes enough lookups to gain from it.
 func (s *pageSet) noteLookup() {
 	s.usedAt = s.router.env.Now()
-	if s.lookupCount++; s.lookupCount >= minClientLookups {
+	s.lookupCount++
+	if s.lookupCount >= minClientLookups {
 		s.start()
 	}
 }

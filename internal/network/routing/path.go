@@ -41,7 +41,7 @@ func (s *search) startPath() bool {
 		prefersEntry = !prefersEntry
 	}
 	// After a long absence, most unconfirmed routes have lost all their members.
-	hasStarted := prefersEntry && s.askEntryPeer() || s.askReferrer() || s.askGroup(position == 0) || s.askEntryPeer() || s.askGroup(true) || s.askSpare()
+	hasStarted := prefersEntry && s.startAtEntryPeer() || s.startAtReferrer() || s.startInGroup(position == 0) || s.startAtEntryPeer() || s.startInGroup(true) || s.startAtSpare()
 	if hasStarted {
 		s.pathCount++
 	}
@@ -76,7 +76,7 @@ func (s *search) chooseFirstPeers() {
 	}
 }
 
-func (s *search) askReferrer() bool {
+func (s *search) startAtReferrer() bool {
 	s.referrers = slices.DeleteFunc(s.referrers, func(referrer ring.Contact) bool { return s.asked[referrer.ID] })
 	// A refresh begins with the known members, one of which must confirm the route.
 	if len(s.referrers) == 0 || s.baseline != nil && !s.options.IsSuspect && s.pathCount < s.options.ConfirmationCount {
@@ -86,8 +86,8 @@ func (s *search) askReferrer() bool {
 	return true
 }
 
-// askEntryPeer starts a path at a seed or bootstrap peer, and reports whether one was left.
-func (s *search) askEntryPeer() bool {
+// startAtEntryPeer starts a path at a seed or bootstrap peer, and reports whether one was left.
+func (s *search) startAtEntryPeer() bool {
 	r := s.router
 	if len(s.seedPeers) > 0 {
 		s.requestReferral(hop{Contact: takeFirst(&s.seedPeers)})
@@ -109,15 +109,15 @@ func (s *search) askEntryPeer() bool {
 	s.outstandingCount++
 	r.bootstrap.waiters = append(r.bootstrap.waiters, func(isFound bool) {
 		if isFound && s.state == searchRunning {
-			s.askEntryPeer()
+			s.startAtEntryPeer()
 		}
 		s.endRequest(race, identity.ID{}, nil)
 	})
 	return true
 }
 
-// askGroup starts a path in the closest cached group. Each path lowers the priority of its group.
-func (s *search) askGroup(acceptsUnconfirmed bool) bool {
+// startInGroup starts a path in the closest cached group. Each path lowers the priority of its group.
+func (s *search) startInGroup(acceptsUnconfirmed bool) bool {
 	r := s.router
 	group := r.table.findBest(func(group *Route) int {
 		isExcluded := s.options.IsSuspect && group.Config.Prefix.Contains(s.key) || !acceptsUnconfirmed && group.IsUnconfirmed(r.env.Now())
@@ -152,10 +152,10 @@ func (s *search) askGroup(acceptsUnconfirmed bool) bool {
 		return true
 	}
 	s.pathCounts[group] = ring.MaxGroupSize
-	return s.askGroup(acceptsUnconfirmed)
+	return s.startInGroup(acceptsUnconfirmed)
 }
 
-func (s *search) askSpare() bool {
+func (s *search) startAtSpare() bool {
 	s.spares = slices.DeleteFunc(s.spares, func(spare hop) bool { return s.asked[spare.ID] })
 	if len(s.spares) == 0 {
 		return false

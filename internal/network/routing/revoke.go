@@ -25,7 +25,8 @@ func (r *Router) DropRevokedRoutes() {
 		if !isRevoked(route) {
 			return false
 		}
-		if r.table.unindex(route); r.options.IsPeer {
+		r.table.unindex(route)
+		if r.options.IsPeer {
 			delay += refetchSpacing
 			r.refetchRoute(route, delay, maxRefetchAttempts)
 		}

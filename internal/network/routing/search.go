@@ -140,7 +140,8 @@ func (r *Router) searchAnyRoute(scope keyspace.Prefix, onDone func()) {
 
 // Search passes the route to key to onDone. If it finds no newer route than a cached one, it passes that.
 func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Route, error)) env.Cancel {
-	if options.Width = max(options.Width, 1); options.IsSuspect {
+	options.Width = max(options.Width, 1)
+	if options.IsSuspect {
 		options.ConfirmationCount = refreshConfirmations
 	}
 	if !options.isBackground {
@@ -237,7 +238,7 @@ func (s *search) advance() {
 	if !s.fetch.IsPending() {
 		// A sixth of all monitors may collude, so one source at a time would often fail repeatedly.
 		for range min(s.sourceCount+1, s.options.Width) {
-			s.askSource()
+			s.fetchFromNextSource()
 		}
 	}
 	for !s.fetch.IsPending() && countPending() < s.options.Width {
@@ -265,8 +266,8 @@ func takeFirst[T any](queue *[]T) T {
 	return first
 }
 
-// askSource requests the route from the next source that was not asked yet, if there is one.
-func (s *search) askSource() {
+// fetchFromNextSource requests the route from the next source that was not asked yet, if there is one.
+func (s *search) fetchFromNextSource() {
 	for _, queue := range []*[]ring.Contact{&s.sources, &s.backups} {
 		for len(*queue) > 0 && s.hasBudget(false) {
 			if source := takeFirst(queue); !s.fetched[source.ID] {
@@ -315,7 +316,8 @@ func (s *search) addConfirmation(id identity.ID) {
 		return
 	}
 	s.baseline.confirmedAt = s.router.env.Now()
-	if s.options.ConfirmationCount--; s.options.ConfirmationCount == 0 {
+	s.options.ConfirmationCount--
+	if s.options.ConfirmationCount == 0 {
 		s.finish()
 	}
 }

@@ -59,7 +59,8 @@ func feedRetiredRoutes(colluders []*static.Peer, proofs []*ring.Proof) {
 		p.Intercept = func(request *rpc.Request) bool {
 			switch m := request.Message.(type) {
 			case *message.RouteRequest:
-				if served = getNext(served.Config().Epoch); m.Exact != nil {
+				served = getNext(served.Config().Epoch)
+				if m.Exact != nil {
 					served = proofs[m.Exact.Epoch]
 				}
 				request.Reply(m.BuildReply(served))
