@@ -52,7 +52,7 @@ func (s *search) startPath() bool {
 // spare the bootstrap peers and the supervisors, whose load would grow with the network.
 func (s *search) chooseFirstPeers() {
 	r, target := s.router, s.key.Prefix(ring.MaxDepth)
-	if s.options.isBackground && r.options.ListSeedPeers != nil {
+	if s.options.isBackground {
 		s.seedPeers = slices.Clone(r.options.ListSeedPeers())
 		r.env.Random().Shuffle(len(s.seedPeers), reflect.Swapper(s.seedPeers))
 	}

@@ -93,6 +93,9 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, network *ring.Network, option
 	if options.OwnPrefixes == nil {
 		r.options.OwnPrefixes = func() []keyspace.Prefix { return nil }
 	}
+	if options.ListSeedPeers == nil {
+		r.options.ListSeedPeers = func() []ring.Contact { return nil }
+	}
 	r.pages.router, r.referrals = r, referralQueue{router: r, backlogs: map[identity.ID]int{}}
 	r.AddBootstrapPeers(network.Bootstrap)
 	for _, proof := range options.Routes {

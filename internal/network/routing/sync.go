@@ -67,11 +67,19 @@ func (r *Router) listHeldPages() (pages []keyspace.Prefix, isMonitor bool) {
 	return pages, isMonitor
 }
 
-func (r *Router) confirmOwnRoutes() {
+// listOwnRoutes returns the routes in which the peer holds a slot.
+func (r *Router) listOwnRoutes() (routes []*Route) {
 	for _, prefix := range r.options.OwnPrefixes() {
 		if own := r.table.find(prefix); own != nil && own.Config.FindSlot(r.transport.Self()) >= 0 {
-			own.confirm(r.env.Now())
+			routes = append(routes, own)
 		}
+	}
+	return routes
+}
+
+func (r *Router) confirmOwnRoutes() {
+	for _, own := range r.listOwnRoutes() {
+		own.confirm(r.env.Now())
 	}
 }
 
@@ -99,7 +107,7 @@ func (s *routeSync) runRound() {
 			route.usedAt, confirmed = r.env.Now(), append(confirmed, route.Config.Prefix)
 		}
 		missing = append(missing, slices.DeleteFunc(keyspace.Partition(page, confirmed), func(part keyspace.Prefix) bool { return part.IsCoveredBy(confirmed) })...)
-		if source, isFound := r.chooseMonitor(page, since, nil); isFound && r.hasBudget(false, true) {
+		if source, isFound := s.chooseSource(page, since); isFound && r.hasBudget(false, true) {
 			s.pullRoutes(page, source)
 		}
 	}
@@ -117,6 +125,18 @@ func (s *routeSync) runRound() {
 		s.isSearching = true
 		r.searchAnyRoute(missing[r.env.Random().IntN(len(missing))], func() { s.isSearching = false })
 	}
+}
+
+// chooseSource returns a random monitor of page. Every peer holds the only page of a small ring, so a seed peer replaces
+// a monitor of the local groups there. A group that a partition or a reset has left behind thereby meets the others.
+func (s *routeSync) chooseSource(page keyspace.Prefix, since time.Duration) (source ring.Contact, isFound bool) {
+	r := s.router
+	source, isFound = r.chooseMonitor(page, since, nil)
+	isOwnMonitor := slices.ContainsFunc(r.listOwnRoutes(), func(own *Route) bool { return own.hasMonitor(source.ID) })
+	if seedPeers := r.options.ListSeedPeers(); isOwnMonitor && page.Length == 0 && len(seedPeers) > 0 {
+		source = seedPeers[r.env.Random().IntN(len(seedPeers))]
+	}
+	return source, isFound
 }
 
 // pullRoutes fetches the routes of source that are newer than the local ones, and adopts its confirmations of the others.
