@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/format/capabilities"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/group"
 	"pollen.example/pollen/internal/membership/netupdate"
@@ -224,7 +225,8 @@ func (n *Node) listSeedPeers() []ring.Contact {
 	if n.enrollment == nil {
 		return nil
 	}
-	return n.enrollment.SeedPeers()
+	// The supervisor may have named its peers when the network had few others.
+	return append(n.Groups.SampleCandidates(message.MaxSeedPeers), n.enrollment.SeedPeers()...)
 }
 
 func (n *Node) listOwnPrefixes() (prefixes []keyspace.Prefix) {

@@ -25,7 +25,7 @@ func (n *Node) startNetworkUpdates(options Options, wrappedTransport rpc.Transpo
 	if options.Store != nil {
 		updateOptions.HasClientRole = func() bool { return n.isClientOnly }
 		updateOptions.SampleContacts = func(count int) []ring.Contact {
-			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count), n.Groups.SampleCandidates(count))
+			contacts := slices.Concat(n.listSeedPeers(), n.Router.SampleContacts(count))
 			if len(n.Router.Routes()) == 0 {
 				contacts = append(contacts, options.Network.ListSupervisors()...)
 			}

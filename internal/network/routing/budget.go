@@ -15,8 +15,9 @@ const (
 	centralRefillInterval = 20 * time.Second
 	// newRefillInterval replaces both until the process has a route, since it then has nobody else to ask.
 	newRefillInterval = 2 * time.Second
-	// timelyReplyTime separates the replies that earn a further request from those that only return their own.
+	// timelyReplyTime separates the replies that earn a further request from those that return lateRefund of their own.
 	timelyReplyTime = 2 * pathTimeout
+	lateRefund      = 0.25
 )
 
 // requestBudget limits the requests for routes, rows and IDs by their success. Hedges and searches would otherwise
@@ -65,7 +66,7 @@ func (r *Router) chargeRequest(to ring.Contact) (settle func(isAnswered bool)) {
 		case r.env.Now()-startedAt <= timelyReplyTime:
 			r.addCost(-2, isCentral)
 		default:
-			r.addCost(-1, isCentral)
+			r.addCost(-lateRefund, isCentral)
 		}
 	}
 }

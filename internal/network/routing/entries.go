@@ -131,6 +131,9 @@ func (q *entryQuery) requestReferrals() {
 			s.options.Width--
 		}
 	}
+	for _, entry := range r.findOwnRow(q.key).Entries {
+		s.spares = append(s.spares, hop{Contact: entry})
+	}
 	q.cancelSearch = s.stop
 	s.start()
 }
