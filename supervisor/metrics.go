@@ -69,13 +69,4 @@ func collectUpgradeMetrics(samples httpapi.Samples, status Status) {
 		samples.AddGauge("peers_by_version", "Registered peers that answer, by their advertised build.", float64(build.PeerCount), labels)
 	}
 	samples.AddGauge("groups_with_old_key", "Groups that may still depend on a previous supervisor key.", float64(status.OldKeyGroupCount), nil)
-	groupCounts := map[string]float64{}
-	for _, group := range status.Groups {
-		for _, feature := range group.Features {
-			groupCounts[feature]++
-		}
-	}
-	for feature, groupCount := range groupCounts {
-		samples.AddGauge("groups_by_feature", "Groups that have turned a feature on.", groupCount, httpapi.Labels{"feature": feature})
-	}
 }

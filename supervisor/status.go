@@ -61,7 +61,7 @@ type Group struct {
 
 	// Era increases with each reset that discards the records of the range.
 	Era uint16 `json:"era"`
-	// Features are the optional features that the group has turned on.
+	// Features is always empty: this release has no optional feature.
 	Features []string `json:"features"`
 	// Health is "ok", "degraded", "unknown", "read_only" or "unavailable", from probes of the members.
 	Health string `json:"health"`
@@ -153,7 +153,7 @@ func describeStatus(local coordinator.Status) Status {
 			Configuration: describeRef(group.Ref), Era: group.Era, Health: group.Health, Cause: group.Cause, NextStep: group.NextStep,
 			OutageSeconds: convertToSeconds(group.OutageDuration), RecoveredSecondsAgo: convertToSeconds(group.RecoveryAge),
 			Size: group.Size, RegisteredCount: group.RegisteredCount, AgeSeconds: convertToSeconds(group.Age),
-			Features: group.Features.ListNames(), Resize: group.Resize, RecordCount: group.RecordCount, ByteCount: group.ByteCount,
+			Features: []string{}, Resize: group.Resize, RecordCount: group.RecordCount, ByteCount: group.ByteCount,
 		})
 		if group.MayUseOldKey {
 			status.OldKeyGroupCount++

@@ -21,12 +21,11 @@ func formatSupervisorStatus(status supervisor.Status) string {
 	}
 	var rows, notes []string
 	for _, prefix := range status.Gaps {
-		rows = append(rows, prefix+"\tgap\tunknown\t\t\t")
+		rows = append(rows, prefix+"\tgap\tunknown\t\t")
 	}
 	for _, group := range status.Groups {
-		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%s of %d\t%s\t%s",
-			group.Prefix, group.Generation, group.Epoch, group.Health, formatOptional(group.RegisteredCount), group.Size, formatOptional(group.RecordCount),
-			strings.Join(group.Features, ",")))
+		rows = append(rows, fmt.Sprintf("%s\t%d.%d\t%s\t%s of %d\t%s",
+			group.Prefix, group.Generation, group.Epoch, group.Health, formatOptional(group.RegisteredCount), group.Size, formatOptional(group.RecordCount)))
 		if group.Cause != "" {
 			notes = append(notes, fmt.Sprintf("Range %s is %s. %s\n  %s", group.Prefix, group.Health, group.Cause, group.NextStep))
 		}
@@ -35,7 +34,7 @@ func formatSupervisorStatus(status supervisor.Status) string {
 		}
 	}
 	notes = append(append(notes, status.Warnings...), status.Summary)
-	return formatReport(header, "PREFIX\tEPOCH\tHEALTH\tREGISTERED\tRECORDS\tFEATURES", rows) + "\n" + strings.Join(notes, "\n") + "\n"
+	return formatReport(header, "PREFIX\tEPOCH\tHEALTH\tREGISTERED\tRECORDS", rows) + "\n" + strings.Join(notes, "\n") + "\n"
 }
 
 func formatOptional[T any](value *T) string {

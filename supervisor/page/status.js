@@ -11,8 +11,7 @@ const CONDITIONS = ["unavailable", "read_only", "unknown", "degraded", "resizing
 /**
  * @typedef {{prefix: string, health: string, cause?: string, next_step?: string, outage_seconds?: number,
  *   recovered_seconds_ago?: number, size: number, registered_count: number | null, generation: number,
- *   epoch: number, age_seconds: number | null, record_count: number | null, resize?: string,
- *   features: string[] | null}} Group
+ *   epoch: number, age_seconds: number | null, record_count: number | null, resize?: string}} Group
  * @typedef {{version: string, capabilities: string[], peer_count: number}} Build
  * @typedef {{prefix: string, condition: string, note: string, group?: Group}} KeyRange
  * @typedef {{network_id: string, state: string, health: string, summary: string, warnings: string[], groups: Group[],
@@ -84,7 +83,6 @@ function createRows({ prefix, condition, note, group }) {
         group.epoch,
         group.age_seconds === null ? "unknown" : `${formatDuration(group.age_seconds)} ago`,
         group.record_count ?? "unknown",
-        group.features?.join(", "),
       ]
     : [];
   const row = createElement("tr", "");
@@ -93,7 +91,7 @@ function createRows({ prefix, condition, note, group }) {
   if (!note) return [row];
   const noteRow = createElement("tr", "");
   noteRow.className = "note";
-  noteRow.appendChild(createElement("td", note)).setAttribute("colspan", "8");
+  noteRow.appendChild(createElement("td", note)).setAttribute("colspan", "7");
   return [row, noteRow];
 }
 
