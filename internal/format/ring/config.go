@@ -18,16 +18,6 @@ const (
 	configDomain = "pollen configuration v1\x00"
 )
 
-// ListAbsentFrom returns the slots whose members hold no slot in other.
-func (c *Config) ListAbsentFrom(other *Config) (absent Slots) {
-	for slot, member := range c.Members {
-		if other.FindSlot(member.ID) < 0 {
-			absent = absent.With(slot)
-		}
-	}
-	return absent
-}
-
 // Hash is a SHA-256 digest.
 type Hash [sha256.Size]byte
 
@@ -103,7 +93,7 @@ type Config struct {
 	ReplacementCount uint16
 	// RotationCursor is the next slot whose term ends.
 	RotationCursor uint8
-	// MergePrepared commits a lower half to absorb its sibling before it splits or yields.
+	// MergePrepared commits a lower half to absorb its sibling before it splits or releases its range.
 	MergePrepared bool
 	// SplitEpochs hold GetSplitEpoch of the splits that lead to Prefix, without those before
 	// genesis. Two halves merge only if they come from the same split.
@@ -147,6 +137,16 @@ func (c *Config) AllSlots() Slots { return ^Slots(0) >> (MaxGroupSize - c.Size()
 // FindSlot returns the slot of id, or -1.
 func (c *Config) FindSlot(id identity.ID) int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
+}
+
+// ListAbsentFrom returns the slots whose members hold no slot in other.
+func (c *Config) ListAbsentFrom(other *Config) (absent Slots) {
+	for slot, member := range c.Members {
+		if other.FindSlot(member.ID) < 0 {
+			absent = absent.With(slot)
+		}
+	}
+	return absent
 }
 
 // Hash returns the digest that identifies c.

@@ -3,6 +3,8 @@ package ring
 import (
 	"iter"
 	"math/bits"
+	"math/rand/v2"
+	"slices"
 )
 
 // Slots is a set of slot indexes of one configuration.
@@ -30,3 +32,6 @@ func (s Slots) All() iter.Seq[int] {
 		}
 	}
 }
+
+// Pick returns a random element of s, which is not empty.
+func (s Slots) Pick(random *rand.Rand) int { return slices.Collect(s.All())[random.IntN(s.Count())] }

@@ -15,12 +15,13 @@ import (
 	"pollen.example/pollen/internal/network/rpc"
 )
 
-// InvitationOptions are the dependencies of Invitations.
-type InvitationOptions struct {
+// MemberOptions are the dependencies of the Invitations and the Fetcher of one member.
+type MemberOptions struct {
 	Env       env.Env
 	Transport rpc.Transport
-	// Tag names the configuration that invites.
-	Tag message.Tag
+	// Config is that of the member, and Tag names it.
+	Config *ring.Config
+	Tag    message.Tag
 	// FindList returns its current list, or nil.
 	FindList func() *ring.CandidateList
 	// IsBusy reports whether a transition waits for the candidates.
@@ -32,7 +33,7 @@ type InvitationOptions struct {
 
 // Invitations tracks one member's invitations to the candidates of one list, by list index.
 type Invitations struct {
-	options InvitationOptions
+	options MemberOptions
 	list    *ring.CandidateList
 	states  map[uint16]*invitation
 	// advancedAt is when states was last reset, or the reports first skipped skippedCount candidates.
@@ -48,7 +49,7 @@ type invitation struct {
 }
 
 // NewInvitations returns Invitations that have invited nobody.
-func NewInvitations(options InvitationOptions) *Invitations { return &Invitations{options: options} }
+func NewInvitations(options MemberOptions) *Invitations { return &Invitations{options: options} }
 
 // Update must precede Invite. It starts over if the list is new, or if the group needs candidates and the search has not
 // advanced for a batch interval, so that the failed ones get another chance. The reports skip skippedCount candidates.

@@ -13,7 +13,7 @@ import (
 // findMovedMembers asks for current addresses while the member cannot reach a quorum. Only an agreement
 // changes the addresses in a configuration, and two members that have both moved cannot find each other.
 func (m *membership) findMovedMembers() {
-	lacksQuorum := m.isolatedAt != 0 || m.needsCatchUp() && m.env.Now()-m.createdAt > m.timing.Overdue
+	lacksQuorum := m.stallDetector.IsIsolated() || m.needsCatchUp() && m.env.Now()-m.createdAt > m.timing.Overdue
 	if !lacksQuorum || !m.tryStartInterval(&m.addressesRequestedAt, m.timing.Tick) {
 		return
 	}

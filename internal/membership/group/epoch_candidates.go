@@ -6,16 +6,8 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/candidates"
 	"pollen.example/pollen/internal/network/rpc"
 )
-
-func (m *membership) newInvitations() *candidates.Invitations {
-	return candidates.NewInvitations(candidates.InvitationOptions{
-		Env: m.env, Transport: m.transport, Tag: m.tag, Timing: m.timing,
-		FindList: m.findList, IsBusy: m.isBusy, ScheduleTick: m.scheduleTick,
-	})
-}
 
 // inviteCandidates invites the chosen candidates, and also those that come next if the locally
 // overdue ones are skipped, so that a run of failed candidates is found at once. It returns

@@ -11,7 +11,7 @@ import (
 func (m *membership) getReports() planner.Reports {
 	return planner.Reports{
 		Config: m.config, Slot: m.slot, Pool: &m.pool, Suspects: m.detector.ListSuspects(m.config),
-		HasLongLackedQuorum: m.isolatedAt != 0 && m.env.Now()-m.isolatedAt > m.timing.Batch,
+		HasLongLackedQuorum: m.stallDetector.GetIsolationAge(m.env.Now()) > m.timing.Batch,
 	}
 }
 

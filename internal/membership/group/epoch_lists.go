@@ -3,13 +3,8 @@ package group
 import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/rpc"
 )
-
-// fastListRequestCount is the number of failed list requests after which a member waits for its
-// next tick. A new ring waits minutes for its first lists.
-const fastListRequestCount = 4
 
 // findList returns the newest candidate list that the member may use, or nil.
 func (m *membership) findList() *ring.CandidateList { return m.manager.lists.Find(m.config) }
@@ -37,45 +32,14 @@ func (g *Manager) deferList(list *ring.CandidateList) bool {
 	return false
 }
 
-// fetchList copies the list from a member that reports a newer one, or from any member if the
-// local one has none.
+// fetchList copies the list from a member that reports a newer one, or from any member if the local one has none.
 func (m *membership) fetchList() {
-	list := m.findList()
-	holders := m.getReports().ListReporters(func(r *ring.Report) bool { return r.ListNumber > max(list.GetNumber(), m.config.ListNumber) })
+	list, reports := m.findList(), m.getReports()
+	holders := reports.ListReporters(func(r *ring.Report) bool { return r.ListNumber > max(list.GetNumber(), m.config.ListNumber) })
 	if holders == 0 && list == nil {
 		holders = m.config.AllSlots()
 	}
-	holders = holders.Without(m.slot) &^ m.detector.ListSuspects(m.config) &^ m.listFailures
-	// Up to FaultLimit claims of a newer list may be false.
-	retryInterval := m.timing.Heartbeat
-	if list != nil && m.listFailures.Count() <= m.config.FaultLimit() {
-		retryInterval = m.timing.Retention
-	}
-	if holders == 0 && m.tryStartInterval(&m.listFailuresResetAt, retryInterval) {
-		m.listFailures = 0
-	}
-	if direct := holders & m.config.Reachable(); direct != 0 {
-		holders = direct
-	}
-	// While few members hold the list, only a share asks, so that their uplinks are not flooded.
-	if holders == 0 || m.fetchingList || m.env.Random().IntN(m.config.Size()) > 4*holders.Count() {
-		return
-	}
-	m.fetchingList = true
-	slot := m.pickSlot(holders)
-	options := rpc.CallOptions{Timeout: timing.CallTimeout}
-	rpc.Call(m.transport, m.config.Contact(slot), &message.ListRequest{Tag: m.tag}, options, func(reply *message.ListReply, err error) {
-		m.fetchingList = false
-		if err == nil {
-			m.manager.acceptList(reply.List)
-		}
-		if m.findList() == list {
-			m.listFailures = m.listFailures.With(slot)
-			if m.listFailures.Count() < fastListRequestCount {
-				m.scheduleTick(timing.FastTick)
-			}
-		}
-	})
+	m.listFetcher.Fetch(holders.Without(m.slot)&^reports.Suspects, m.manager.acceptList)
 }
 
 func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.ListRequest) {

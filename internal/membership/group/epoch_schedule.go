@@ -29,11 +29,10 @@ type planning struct {
 	outageWait
 
 	// deferredList is a list that the member accepts when it freezes, or nil.
-	deferredList                                 *ring.CandidateList
-	fetchingList                                 bool
-	listFailures                                 ring.Slots
-	seenListNumber                               uint64
-	listFailuresResetAt, listSeenAt, announcedAt time.Duration
+	deferredList            *ring.CandidateList
+	listFetcher             *candidates.Fetcher
+	seenListNumber          uint64
+	listSeenAt, announcedAt time.Duration
 
 	resizing
 }

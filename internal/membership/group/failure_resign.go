@@ -11,9 +11,8 @@ import (
 const (
 	// maxSyncDelay bounds what a slow disk, or a pause of the process during a Sync, adds to the timeouts.
 	maxSyncDelay = store.CommitTimeout / 2
-	// roundSyncCount and stallSyncCount are the consecutive Syncs that a round and a whole agreement or handoff may take.
+	// roundSyncCount is the number of consecutive Syncs that a round of the agreement may take.
 	roundSyncCount = 3
-	stallSyncCount = 8
 )
 
 // diskMonitor notices that the store has stopped making changes durable. Such a peer answers probes

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/agreement"
+	"pollen.example/pollen/internal/membership/candidates"
 	"pollen.example/pollen/internal/membership/detector"
 	"pollen.example/pollen/internal/membership/gossip"
 	"pollen.example/pollen/internal/membership/lifecycle"
@@ -64,7 +65,12 @@ func (g *Manager) addMembership(v *view) *membership {
 		ReportDelay: g.timing.Debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
-	m.arbiter, m.invitations = m.newArbiter(), m.newInvitations()
+	m.arbiter, m.stallDetector = m.newArbiter(), recovery.NewStallDetector(v.config, g.timing)
+	options := candidates.MemberOptions{
+		Env: g.env, Transport: g.transport, Config: v.config, Tag: v.tag, Timing: g.timing,
+		FindList: m.findList, IsBusy: m.isBusy, ScheduleTick: m.scheduleTick,
+	}
+	m.invitations, m.listFetcher = candidates.NewInvitations(options), candidates.NewFetcher(options)
 	if v.isActive() {
 		m.state.Add(lifecycle.Activated)
 	}

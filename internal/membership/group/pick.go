@@ -1,8 +1,6 @@
 package group
 
 import (
-	"slices"
-
 	"pollen.example/pollen/internal/format/ring"
 )
 
@@ -23,10 +21,7 @@ func (g *Manager) pickMember(config *ring.Config) (ring.Contact, bool) {
 	return ring.Contact{}, false
 }
 
-// pickSlot returns a random element of slots, which is not empty.
-func (s *services) pickSlot(slots ring.Slots) int {
-	return slices.Collect(slots.All())[s.env.Random().IntN(slots.Count())]
-}
+func (s *services) pickSlot(slots ring.Slots) int { return slots.Pick(s.env.Random()) }
 
 // listOtherSlots returns the slots of config without that of the local peer.
 func (s *services) listOtherSlots(config *ring.Config) ring.Slots {

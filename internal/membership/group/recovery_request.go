@@ -36,7 +36,7 @@ type recoveryState struct {
 	// voidOrders are the ordered successors for which the member has seen that they can never be proven.
 	voidOrders []ring.Hash
 
-	stallDetection
+	stallDetector *recovery.StallDetector
 	handoffProgress
 	stalled, hasReportedStall bool
 	// stall is the member's signature on its current plan.

@@ -44,7 +44,7 @@ func (g *Manager) SelectMembership(key keyspace.Key, preferred ring.Ref) (select
 func (m *membership) describeVotes(permission lifecycle.Permission) replica.Membership {
 	votes := replica.Membership{
 		Config: m.config, Writable: permission.Write == lifecycle.WriteOrdinary,
-		IsPartial: permission.Read == lifecycle.ReadPartial, IsIsolated: m.isolatedAt != 0, Debts: m.transfers.Debts,
+		IsPartial: permission.Read == lifecycle.ReadPartial, IsIsolated: m.stallDetector.IsIsolated(), Debts: m.transfers.Debts,
 	}
 	if permission.Write == lifecycle.WriteJoint {
 		votes.Joint = m.joint

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/rpc"
 )
 
@@ -39,7 +40,7 @@ func (m *membership) renewWriteLease() {
 	}
 	m.revokeLeaseIfIsolated()
 	isDue := !m.leases.Covers(m.config.Prefix, m.timing.LeaseMargin)
-	m.trackCondition(&m.leaseDueSince, isDue)
+	timing.TrackCondition(&m.leaseDueSince, m.env.Now(), isDue)
 	// The supervisor's probes repeat the request too, so its return needs no frequent retries.
 	interval := min(max(m.timing.Tick, (m.env.Now()-m.leaseDueSince)/2), m.network.Timing.Lease/3)
 	if !isDue || !m.tryStartInterval(&m.leaseRequestedAt, interval) {

@@ -47,8 +47,6 @@ type ArbiterOptions struct {
 	Slot   int
 	// A request expires after RequestLifetime, because the stall may end.
 	RequestLifetime, SampleInterval time.Duration
-	// PickSlot returns a random element of slots.
-	PickSlot func(slots ring.Slots) int
 	// OnChange runs when the result of AllowsOrder may have become true.
 	OnChange func()
 }
@@ -115,7 +113,7 @@ func (a *Arbiter) AcceptRequest(request *message.OrderRequest) {
 	}
 	a.request, a.receivedAt = request, o.Env.Now()
 	for range requestFanout {
-		o.Transport.Send(o.Config.Contact(o.PickSlot(o.Config.AllSlots())), request)
+		o.Transport.Send(o.Config.Contact(o.Config.AllSlots().Pick(o.Env.Random())), request)
 	}
 	a.SampleConnectivity()
 	o.OnChange()
@@ -153,7 +151,7 @@ func (a *Arbiter) SampleConnectivity() {
 func (a *Arbiter) probeGroup(sample *connectivitySample, config, stalled *ring.Config) {
 	slots := cmp.Or(config.Frontends(), config.Monitors())
 	for range min(sampledMemberCount, slots.Count()) {
-		slot := a.options.PickSlot(slots)
+		slot := slots.Pick(a.options.Env.Random())
 		contact := config.Contact(slot)
 		slots = slots.Without(slot)
 		if stalled.FindSlot(contact.ID) >= 0 || slices.Contains(sample.probed, contact.ID) {

@@ -70,3 +70,12 @@ func NewIntervals(heartbeat time.Duration) *Intervals {
 		Retention:   15 * heartbeat,
 	}
 }
+
+// TrackCondition keeps in *since the time at which a condition began to hold, or zero.
+func TrackCondition(since *time.Duration, now time.Duration, holds bool) {
+	if !holds {
+		*since = 0
+	} else if *since == 0 {
+		*since = now
+	}
+}

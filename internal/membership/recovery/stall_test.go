@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/timing"
+)
+
+const (
+	startedAt = time.Hour
+	never     = 10 * time.Minute
+)
+
+func newTestDetector() *StallDetector {
+	config := &ring.Config{Members: make([]ring.Member, ring.MaxGroupSize)}
+	return NewStallDetector(config, timing.NewIntervals(ring.DefaultTiming().Heartbeat))
+}
+
+// measureTimeout returns the last whole second of wait without a stall. The takeover advances for progressDuration.
+func measureTimeout(wait Wait, vacantCount int, progressDuration time.Duration) time.Duration {
+	d := newTestDetector()
+	wait.ExtendTimeout = func(timeout time.Duration) time.Duration { return timeout }
+	for elapsed := time.Duration(0); elapsed <= never; elapsed += time.Second {
+		wait.IsProgressing = progressDuration > 0 && elapsed <= progressDuration
+		d.Observe(startedAt+elapsed, vacantCount, vacantCount)
+		if d.IsStalled(startedAt+elapsed, wait) {
+			return elapsed - time.Second
+		}
+	}
+	return never
+}
+
+func TestTimeoutOfEachPhase(t *testing.T) {
+	const second = time.Second
+	for name, test := range map[string]struct {
+		wait                       Wait
+		vacantCount                int
+		isConfirmed, isIdle        bool
+		progressDuration, expected time.Duration
+	}{
+		"idle":                       {isIdle: true, vacantCount: 21, isConfirmed: true, expected: never},
+		"idle without a quorum":      {isIdle: true, vacantCount: 22, expected: 5 * second},
+		"confirmed loss of a quorum": {isIdle: true, vacantCount: 22, isConfirmed: true, expected: -second},
+		"agreement":                  {expected: 40 * second},
+		"agreement on slow disks":    {wait: Wait{SyncDelay: 5 * second}, expected: 80 * second},
+		"depleted agreement":         {wait: Wait{IsDepleted: true}, expected: 10 * second},
+		"depleted handoff":           {wait: Wait{Phase: PhaseHandoff, IsDepleted: true}, expected: 40 * second},
+		"that without sources":       {wait: Wait{Phase: PhaseHandoff, IsDepleted: true, LacksSources: true}, expected: 5 * second},
+		"handoff that advances": {
+			wait: Wait{Phase: PhaseHandoff, ProgressLifetime: 20 * second}, progressDuration: 100 * second, expected: 120 * second,
+		},
+		"merge without a quorum":    {wait: Wait{Phase: PhaseMerge}, vacantCount: 22, isConfirmed: true, expected: 50 * second},
+		"promises without a quorum": {wait: Wait{Phase: PhasePromises}, vacantCount: 22, isConfirmed: true, expected: 10 * second},
+		"takeover of a second plan": {wait: Wait{Phase: PhaseTakeover, PredecessorCount: 2}, vacantCount: 22, expected: 80 * second},
+		"takeover that advances": {
+			wait: Wait{Phase: PhaseTakeover, PredecessorCount: 1}, progressDuration: 100 * second, expected: 140 * second,
+		},
+	} {
+		if !test.isIdle {
+			test.wait.StartedAt = startedAt
+		}
+		test.wait.IsQuorumLossConfirmed = func() bool { return test.isConfirmed }
+		require.Equal(t, test.expected, measureTimeout(test.wait, test.vacantCount, test.progressDuration), name)
+	}
+}
+
+func TestIsolationOfOverAHeartbeatCountsAsAPartitionForAMinute(t *testing.T) {
+	for isolation, expected := range map[time.Duration]bool{20 * time.Second: false, 21 * time.Second: true} {
+		d, endedAt := newTestDetector(), startedAt+isolation
+		d.Observe(startedAt, 22, 0)
+		d.Observe(endedAt, 22, 0)
+		d.Observe(endedAt, 21, 0)
+		require.False(t, d.IsIsolated())
+		require.Equal(t, expected, d.WasPartitioned(endedAt+59*time.Second), isolation)
+		require.False(t, d.WasPartitioned(endedAt+61*time.Second), isolation)
+	}
+}
