@@ -13,6 +13,6 @@ func TestRingStatusShowsCausesAndUnknownValues(t *testing.T) {
 		{Configuration: supervisor.Configuration{Prefix: "0*"}, Size: 8, Health: "unavailable", Cause: "Cause.", NextStep: "Step."},
 		{Configuration: supervisor.Configuration{Prefix: "1*"}, Health: "ok", OutageSeconds: new(int64(70)), RecoveredSecondsAgo: new(int64(5))},
 	}})
-	require.Regexp(t, `0\* +0.0 +unavailable +unknown of 8 +unknown +\n`, text)
+	require.Regexp(t, `0\* +0.0 +unavailable +unknown of 8 +unknown\n`, text)
 	require.Contains(t, text, "Range 0* is unavailable. Cause.\n  Step.\nRange 1* recovered 5 s ago, after an outage of 70 s.\nWarning.\nSummary.\n")
 }
