@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 )
 
@@ -94,10 +95,12 @@ func collectObservations[R message.Message](
 	if pendingCount == 0 {
 		onDone(nil)
 	}
-	options := rpc.CallOptions{Timeout: callTimeout, Once: m.failedProbeCount > 1}
+	// In a slow network, chance decides which replies arrive. A new contact would only add to the load.
+	keepsContact := len(m.contact.Relays) > 0 && overload.ExtendTimeout(m.transport, 0, overload.Reply) > callTimeout
+	options := rpc.CallOptions{Timeout: callTimeout, Once: keepsContact || m.failedProbeCount > 1}
 	for index, seedPeer := range seedPeers {
 		rpc.Call(m.transport, seedPeer, request, options, func(reply R, err error) {
-			if err == nil {
+			if err == nil && !keepsContact {
 				observations[index] = observation{seedPeer, getAddress(reply)}
 			}
 			pendingCount--

@@ -23,6 +23,8 @@ const (
 	maxPeerCount = 64
 	// minPeerCount is the lowest number of peers in the median, if that many have ever answered.
 	minPeerCount = 17
+	// minSampleCount keeps the first faulty peers that a new process meets from raising the signal.
+	minSampleCount = 5
 )
 
 // Meter computes the load signal from the local wait for the processor, and from the queueing delay
@@ -84,7 +86,7 @@ func (m *Meter) computeRoundTripDelay(now time.Duration) time.Duration {
 			delays = append(delays, max(s.getDelay(now)-usualDelay, 0))
 		}
 	}
-	if len(delays) == 0 {
+	if len(delays) < minSampleCount {
 		return 0
 	}
 	slices.Sort(delays)

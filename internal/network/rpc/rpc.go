@@ -79,7 +79,7 @@ type CallOptions struct {
 	Once bool
 	// IsOneWay sends the request once as a one-way message. onReply never runs.
 	IsOneWay bool
-	// AwaitsCommit says that the peer replies after a write to its disk. A slow reply then says nothing about the path.
+	// AwaitsCommit says that the peer replies after a write to its disk. The time that it reports for that is no part of the round trip.
 	AwaitsCommit bool
 	// PostponesRetry, if set, runs when a retransmission of an unanswered request is due, and returns true to wait
 	// for another retransmission timeout.

@@ -63,7 +63,6 @@ type call struct {
 	// isInternal marks a probe of the transport itself.
 	isInternal   bool
 	hasTestedMTU bool
-	isOverdue    bool
 	// isSilent marks a bulk call that has missed a retransmission timeout.
 	isSilent bool
 }
@@ -178,12 +177,12 @@ func (t *Endpoint) transmitRequest(c *call) {
 	t.awaitResponse(c)
 }
 
-// selectPaths sets the paths of c before an attempt. A peer that is heard at its own address, or is late because of load, needs no relay.
+// selectPaths sets the paths of c before an attempt. A peer that is heard at its own address needs no relay.
 func (t *Endpoint) selectPaths(c *call) {
 	now := t.env.Now()
 	wasHeard := c.contact.IsReachable() && env.IsRecent(c.peer.addressSeenAt, now, pathLifetime)
 	isHeard := c.peer.addressSeenAt > c.startedAt || wasHeard && now-c.startedAt < slowReplyDelay
-	staysDirect := c.prefersAddress() && (c.attemptCount < directAttemptCount || isHeard || t.isLoaded())
+	staysDirect := c.prefersAddress() && (c.attemptCount < directAttemptCount || isHeard)
 	switch {
 	case len(c.paths) > 0 && (c.hasAllPaths || c.attemptCount == 0 || staysDirect):
 	case c.options.IsAddressFixed:
@@ -236,11 +235,14 @@ func (t *Endpoint) recordAttempt(c *call, via path) {
 	c.silenceCount++
 }
 
-// getRetryInterval returns the retransmission timeout. It backs off once all paths were tried.
+// getRetryInterval returns the retransmission timeout. It backs off once all paths were tried, and with each failed call to the peer.
 func (c *call) getRetryInterval() time.Duration {
-	interval := c.peer.rtt.getTimeout(c.silenceCount + c.refusalCount - c.countPromptAttempts())
+	interval := c.peer.rtt.getTimeout(c.silenceCount + c.refusalCount - c.countPromptAttempts() + 2*c.peer.failureCount)
 	if c.via.relay != nil && c.peer.rtt.smoothed == 0 {
 		interval += relayTimeoutMargin
+	}
+	if !c.responded {
+		interval = max(interval, 2*c.peer.endpoint.getDelayFloor())
 	}
 	return interval + c.loadMargin*time.Duration(max(c.silenceCount, 1)) + c.retryDelay
 }
@@ -285,11 +287,6 @@ func (t *Endpoint) handleCallTimer(c *call) {
 		t.awaitResponse(c)
 		return
 	}
-	t.stall.recordOverdue(c)
-	if t.stall.postponesRetry(c, now) && !c.options.Bulk {
-		t.awaitResponse(c)
-		return
-	}
 	t.testMTU(c)
 	if c.options.Bulk && (!c.responded || c.silenceCount > 0) {
 		c.isSilent = true
@@ -311,7 +308,9 @@ func (t *Endpoint) expireCall(c *call) {
 		err = rpc.ErrOverloaded
 	} else if c.peer != nil && !c.responded && !c.isInternal {
 		c.peer.failureCount++
-		t.stall.recordOverdue(c)
+		if c.measuresPath() {
+			t.expiredCalls.Add(c.request.exchange, c.request.firstSentAt)
+		}
 		if c.options.Bulk && !env.IsRecent(c.peer.lastReceived, t.env.Now(), c.options.Timeout) {
 			expired = append(expired, t.bulk.takeWaiting(c.peer.id)...)
 		}

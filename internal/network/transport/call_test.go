@@ -198,3 +198,18 @@ func TestVoteKeyIsSharedByOnePair(t *testing.T) {
 	_, valid = a.DeriveVoteKey(identity.ID{})
 	assert.False(t, valid)
 }
+
+func TestCallsToAPeerThatKeepsFailingAreHardlyRetransmitted(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(0)
+	n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{})
+	server.host.Kill()
+	var counts []int
+	for range 5 {
+		n.packets = nil
+		n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{})
+		counts = append(counts, len(n.packets))
+	}
+	assert.Greater(t, counts[0], 5)
+	assert.Equal(t, 2, counts[4])
+}

@@ -71,15 +71,16 @@ type socketState struct {
 	// secret is random for each process. It yields the cookies and the ephemeral key.
 	secret []byte
 
-	cookies    *cookieIssuer
-	limits     *limits
-	uplink     uplink
-	probe      probeState
-	gate       overload.Gate
-	stats      Stats
-	load       overload.Meter
-	stall      stallDetector
-	congestion congestionState
+	cookies *cookieIssuer
+	limits  *limits
+	uplink  uplink
+	probe   probeState
+	gate    overload.Gate
+	stats   Stats
+	load    overload.Meter
+	floor   delayFloor
+	// expiredCalls holds when the latest calls without a response were first sent.
+	expiredCalls *lru.Cache[packet.Exchange, time.Duration]
 	// addressUses holds the latest datagrams of each remote address.
 	addressUses *lru.Cache[netip.AddrPort, *addressUse]
 	// plaintext is the buffer of sealFrames.
@@ -115,9 +116,10 @@ func New(e env.Env, key *identity.Key, networkID [32]byte, options Options) *End
 		stats:   Stats{Sent: map[string]Traffic{}, Drops: map[string]uint64{}},
 		probe:   probeState{isExcluded: options.IsSupervisor},
 
-		addressUses: lru.New[netip.AddrPort, *addressUse](min(maxLinks, DefaultMaxLinks)),
-		calls:       map[packet.Exchange]*call{},
-		discoveries: map[packet.Exchange]*discovery{},
+		addressUses:  lru.New[netip.AddrPort, *addressUse](min(maxLinks, DefaultMaxLinks)),
+		expiredCalls: lru.New[packet.Exchange, time.Duration](maxExpiredCalls),
+		calls:        map[packet.Exchange]*call{},
+		discoveries:  map[packet.Exchange]*discovery{},
 
 		requestParts: newCache[assemblyKey, *assembly](e, maxRequestAssemblyBytes, nil),
 		replyParts:   newCache[assemblyKey, *assembly](e, maxReplyAssemblyBytes, nil),
@@ -151,7 +153,9 @@ func (t *Endpoint) Self() identity.ID { return t.self }
 func (t *Endpoint) GetRetryDelay() time.Duration { return t.load.GetRetryDelay(t.env.Now()) }
 
 // GetLoadDelay implements rpc.Transport.
-func (t *Endpoint) GetLoadDelay() time.Duration { return t.load.GetDelay(t.env.Now()) }
+func (t *Endpoint) GetLoadDelay() time.Duration {
+	return max(t.load.GetDelay(t.env.Now()), (t.getDelayFloor()-congestedRTT)/time.Duration(overload.Reply))
+}
 
 // SetHandler implements rpc.Transport.
 func (t *Endpoint) SetHandler(handler func(*rpc.Request)) { t.handler = handler }

@@ -70,8 +70,8 @@ type transfer struct {
 	longHeader bool
 	// queuedCount is the number of its frames that wait for the uplink or for validation.
 	queuedCount int
-	// sentAt is the time at which its latest datagram left.
-	sentAt time.Duration
+	// firstSentAt and sentAt are the times at which its first and its latest datagram left.
+	firstSentAt, sentAt time.Duration
 	// deadline is the time at which the uplink discards its frames.
 	deadline time.Duration
 	// isAdmitted marks a message of a request that has passed admission.

@@ -28,6 +28,8 @@ const (
 	kindPadding
 	// kindNarrow asks for datagrams with narrow fragments.
 	kindNarrow
+	// kindDelayedReply is the encoding of a kindReply with an argument.
+	kindDelayedReply
 )
 
 // The bits of the first byte of a frame.
@@ -51,6 +53,8 @@ const (
 	bundleOverhead = packet.ExchangeSize + 2
 	// timeoutUnit is the unit of the argument of a request.
 	timeoutUnit = 100 * time.Millisecond
+	// handlingUnit is that of a reply.
+	handlingUnit = 10 * time.Millisecond
 )
 
 // frame is a part of the plaintext of a datagram.
@@ -59,7 +63,8 @@ type frame struct {
 	// poll marks the last frame of a burst, after which the receiver reports what it lacks. In a request
 	// without fragments, it asks for wide ones in the reply.
 	poll bool
-	// argument is the remaining timeout of a kindRequest, and the overload.Class of a kindForward.
+	// argument is the remaining timeout of a kindRequest, the time that the handler has taken for a kindReply, and the
+	// overload.Class of a kindForward.
 	argument uint8
 	fragment fragmentHeader
 	exchange packet.Exchange
@@ -81,6 +86,11 @@ func encodeTimeout(timeout time.Duration) uint8 {
 	return uint8(min(max(timeout, 0)/timeoutUnit+1, math.MaxUint8))
 }
 
+// encodeHandlingTime rounds duration down. The highest value stands for all longer ones.
+func encodeHandlingTime(duration time.Duration) uint8 {
+	return uint8(min(duration/handlingUnit, math.MaxUint8))
+}
+
 // getDeadline returns the time after which the sender of f no longer awaits a reply.
 func (f *frame) getDeadline(arrivedAt time.Duration) time.Duration {
 	if f.kind != kindRequest || f.argument == math.MaxUint8 {
@@ -95,8 +105,10 @@ func buildPadding(exchange packet.Exchange, size int) frame {
 	return frame{kind: kindPadding, exchange: exchange, payload: zeroPadding[:size]}
 }
 
-func (k frameKind) isResponse() bool  { return k == kindReply || k == kindMissing }
-func (k frameKind) hasArgument() bool { return k == kindRequest || k == kindForward }
+func (k frameKind) isResponse() bool { return k == kindReply || k == kindMissing }
+func (k frameKind) hasArgument() bool {
+	return k == kindRequest || k == kindForward || k == kindDelayedReply
+}
 
 func (f *frame) isFragment() bool { return f.fragment.count > 0 }
 
@@ -112,11 +124,15 @@ func (f *frame) getSize() int {
 func appendFrames(buffer []byte, exchange packet.Exchange, frames []frame) []byte {
 	for index := range frames {
 		f, start := &frames[index], len(buffer)
-		buffer = append(buffer, byte(f.kind))
+		kind := f.kind
+		if kind == kindReply && f.argument > 0 {
+			kind = kindDelayedReply
+		}
+		buffer = append(buffer, byte(kind))
 		if f.poll {
 			buffer[start] |= flagPoll
 		}
-		if f.kind.hasArgument() {
+		if kind.hasArgument() {
 			buffer = append(buffer, f.argument)
 		}
 		if f.exchange != exchange {
@@ -153,6 +169,9 @@ func parseFrames(frames []frame, exchange packet.Exchange, data []byte) (_ []fra
 		f := frame{kind: frameKind(flags & kindMask), poll: flags&flagPoll != 0, exchange: exchange}
 		if f.kind.hasArgument() {
 			f.argument = consume(1)[0]
+		}
+		if f.kind == kindDelayedReply {
+			f.kind = kindReply
 		}
 		if flags&flagExchange != 0 {
 			f.exchange = packet.Exchange(binary.LittleEndian.Uint64(consume(packet.ExchangeSize)))

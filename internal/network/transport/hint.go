@@ -57,7 +57,7 @@ func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *t
 	if isDue {
 		state.challengedAt, state.challengeCount = now, min(state.challengeCount+1, maxHintBackoff+1)
 	}
-	needsCopy := !contact.IsReachable() && state.challengeCount <= maxCopiedChallenges && !t.stall.isStalled()
+	needsCopy := !contact.IsReachable() && state.challengeCount <= maxCopiedChallenges
 	for _, address := range addresses {
 		if isDue {
 			t.queueChallenge(peer, address, packet.FormLong)

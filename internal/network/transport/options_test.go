@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestPostponedRetryWaitsForItsCaller(t *testing.T) {
@@ -44,4 +46,18 @@ func TestCommitTimeIsNoRoundTripTime(t *testing.T) {
 	require.NoError(t, result.err)
 	require.Equal(t, testRTT, client.GetLink(server.Self()).RTT)
 	require.Zero(t, client.GetLoadDelay())
+}
+
+func TestQueueBeforeACommitRaisesTheLoadSignal(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client := n.addPeer(0)
+	for range 8 {
+		server := n.addPeer(0)
+		n.getExtraDelay = nil
+		n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{})
+		server.SetHandler(func(request *rpc.Request) { server.host.After(time.Second, func() { request.Reply(&message.Ack{}) }) })
+		n.getExtraDelay = func(virtual.Packet) time.Duration { return testRTT }
+		n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true, AwaitsCommit: true})
+	}
+	require.Equal(t, 2*testRTT, overload.ExtendTimeout(client, 0, overload.Reply))
 }

@@ -8,7 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/overload"
 )
 
 // pathLifetime is the shortest common NAT timeout. A path that has been silent for longer
@@ -101,7 +101,7 @@ func (t *Endpoint) listDirectPaths(peer *link, contact ring.Contact) pathList {
 // isRelayDue reports whether several requests to peer have been unanswered for relayTrialInterval. One request then takes a
 // relay, for the callers that never retransmit.
 func (t *Endpoint) isRelayDue(peer *link) bool {
-	return peer.unansweredCount > 1 && t.env.Now()-peer.unansweredSince >= relayTrialInterval && !t.isLoaded()
+	return peer.unansweredCount > 1 && t.env.Now()-peer.unansweredSince >= overload.ExtendTimeout(t, relayTrialInterval, overload.Reply)
 }
 
 // recordRequest counts an attempt on the path via until the next direct datagram of the peer.
@@ -118,11 +118,6 @@ func (t *Endpoint) rankSilence(relay *link) int {
 		return 1
 	}
 	return 0
-}
-
-// isLoaded reports whether queues explain a missing reply. A relay would then only double the datagrams.
-func (t *Endpoint) isLoaded() bool {
-	return t.stall.isStalled() || t.GetLoadDelay() > rpc.TimeoutMargin
 }
 
 // listFirstPaths returns the paths for a first attempt. It omits the relays if it can, because each costs a key agreement.

@@ -49,7 +49,7 @@ func (t *Endpoint) recordRelayedDatagram(peer *link, via path) {
 		state.failureCount = 0
 	}
 	peer.relayed.path, peer.relayed.seenAt = via, now
-	if t.stall.isStalled() || env.IsRecent(peer.addressSeenAt, now, minPunchInterval) || env.IsRecent(max(state.requestedAt, state.probedAt), now, minPunchInterval) {
+	if env.IsRecent(peer.addressSeenAt, now, minPunchInterval) || env.IsRecent(max(state.requestedAt, state.probedAt), now, minPunchInterval) {
 		return
 	}
 	if state.datagramCount++; state.datagramCount >= punchThreshold<<(2*state.failureCount) {

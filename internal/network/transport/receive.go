@@ -111,9 +111,10 @@ func (t *Endpoint) findSender(from netip.AddrPort, h *packet.Header) (peer *link
 	switch {
 	case h.Form == packet.FormResponse:
 		if c := t.calls[h.Exchange]; c != nil && c.peer != nil && c.peer.endpoint == t {
-			peer = c.peer
+			return c.peer, ""
 		}
-		return peer, dropLateReply
+		t.measureLateReply(h.Exchange)
+		return nil, dropLateReply
 	case h.Form == packet.FormShort:
 		if peer = t.links.byLinkID[h.LinkID]; peer == nil {
 			t.answerStatelessly(from, nameRepair, packet.Header{Form: packet.FormReset, LinkID: h.LinkID, Exchange: h.Exchange})

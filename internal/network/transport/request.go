@@ -11,13 +11,13 @@ import (
 
 // servedRequest is a request of another peer, with what its replies need. It implements rpc.Admission.
 type servedRequest struct {
-	request  rpc.Request
-	endpoint *Endpoint
-	peer     *link
-	via      path
-	exchange packet.Exchange
-	deadline time.Duration
-	source   overload.Source
+	request             rpc.Request
+	endpoint            *Endpoint
+	peer                *link
+	via                 path
+	exchange            packet.Exchange
+	handledAt, deadline time.Duration
+	source              overload.Source
 	// isWide is that of the replies.
 	isWide bool
 	// class is valid if isAdmitted.

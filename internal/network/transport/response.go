@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -16,36 +17,41 @@ const (
 	fetchesPerRequest = 2
 )
 
-// recordResponse measures the round trip at the first response, and keeps the path that works.
+// recordResponse measures the delays at the first response, and keeps the path that works.
 func (t *Endpoint) recordResponse(in *incoming) {
 	c := in.call
 	if !c.responded {
 		c.respondedAt = t.env.Now()
-		t.stall.recordResponse(c)
 		c.rateRelays(in.via, c.respondedAt)
-		if c.attemptCount == 1 && c.request.sentAt != 0 {
-			t.recordRoundTrip(in, t.env.Now()-c.request.sentAt)
-		} else {
-			in.peer.rtt.addAmbiguousSample()
-		}
+		t.measureResponse(in)
 	}
 	c.responded, c.peer, c.via = true, in.peer, in.via
 }
 
-func (t *Endpoint) recordRoundTrip(in *incoming, sample time.Duration) {
+// measureResponse leaves out the time of a commit. The claim of a faulty peer cannot make it seem nearer than its fastest reply.
+func (t *Endpoint) measureResponse(in *incoming) {
 	c, rtt, now := in.call, &in.peer.rtt, t.env.Now()
-	if c.options.AwaitsCommit && rtt.smoothed != 0 && sample > rtt.smoothed {
+	if c.request.sentAt == 0 || in.argument == math.MaxUint8 {
 		return
 	}
-	isRepresentative := in.via.relay == nil && !c.options.IsNamedByRequester && !c.options.AwaitsCommit
-	if isRepresentative && rtt.minimum != 0 && !c.options.Bulk {
+	handlingTime := time.Duration(in.argument) * handlingUnit
+	if c.measuresPath() {
+		t.measureReply(c.request.firstSentAt + handlingTime)
+	}
+	if c.attemptCount != 1 {
+		rtt.addAmbiguousSample()
+		return
+	}
+	sample := now - c.request.sentAt
+	if c.options.AwaitsCommit && rtt.minimum != 0 {
+		sample = max(sample-handlingTime, min(sample, rtt.minimum))
+	}
+	isDirect := in.via.relay == nil && !c.options.IsNamedByRequester
+	if isDirect && rtt.minimum != 0 && !c.options.Bulk {
 		t.load.AddRoundTrip(now, binary.LittleEndian.Uint64(in.peer.id[:]), sample-rtt.minimum)
 	}
-	if isRepresentative && !c.options.Bulk {
-		t.congestion.addRoundTrip(now, sample-t.env.GetReceiveDelay())
-	}
 	rtt.addSample(sample)
-	if isRepresentative && in.via.address == c.contact.Address {
+	if isDirect && in.via.address == c.contact.Address {
 		t.probe.offerReference(now, c.contact, sample, rtt.minimum)
 	}
 }

@@ -63,7 +63,7 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 	now := t.env.Now()
 	s := &servedRequest{
 		endpoint: t, peer: in.peer, via: in.via, exchange: in.exchange, isWide: in.asksForWideFragments(),
-		deadline: in.getDeadline(now - t.env.GetReceiveDelay()), source: t.limits.hashSource(in.via.address),
+		handledAt: now, deadline: in.getDeadline(now - t.env.GetReceiveDelay()), source: t.limits.hashSource(in.via.address),
 	}
 	if _, isPing := m.(*message.Ping); isPing {
 		s.deadline = noDeadline
@@ -113,6 +113,7 @@ func (s *servedRequest) sendReply(m message.Message) {
 		return
 	}
 	s.assignFlow(reply)
+	reply.argument = encodeHandlingTime(t.env.Now() - s.handledAt)
 	reply.deadline, reply.isWide = s.deadline, s.isWide && t.uplink.pacer.IsUplinkFast()
 	// A late reply can outlive the cached links of its request.
 	if peer = t.links.retain(peer); via.relay != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -176,7 +177,7 @@ func (t *Endpoint) dequeueEntry(entry *queueEntry, now time.Duration) (isUseful 
 	x.queuedCount--
 	if isUseful {
 		// The caller extends its deadline while fragments arrive.
-		x.sentAt, x.deadline = now, noDeadline
+		x.firstSentAt, x.sentAt, x.deadline = cmp.Or(x.firstSentAt, now), now, noDeadline
 	} else {
 		t.stats.Drops[dropExpired]++
 	}

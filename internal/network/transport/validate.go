@@ -140,11 +140,8 @@ func (t *Endpoint) challengeIfUseful(peer *link, address netip.AddrPort, hasOneW
 }
 
 func (t *Endpoint) sendChallenge(peer *link, address netip.AddrPort) {
-	now, interval := t.env.Now(), challengeInterval
-	if t.stall.isStalled() {
-		interval = stalledRetryInterval
-	}
-	if env.IsRecent(peer.challengedAt, now, interval) {
+	now := t.env.Now()
+	if env.IsRecent(peer.challengedAt, now, challengeInterval) {
 		return
 	}
 	if peer.isVerifiedAt(address, now) || peer.spendCredit(address, packet.GetIPSize(address, challengeSize), 0) {
