@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"time"
 
@@ -41,6 +42,10 @@ var apis = []api{
 }
 
 func callGo(ctx context.Context, d *device, w workload, previous pollen.Hash) (result sample, err error) {
+	if o, found := operations[w.Operation]; found {
+		count, err := o.callGo(ctx, d, w)
+		return sample{}, o.checkCount(w, count, err)
+	}
 	var saved *pollen.Record
 	switch {
 	case w.Operation == "get":
@@ -76,6 +81,10 @@ func decodeReceipt(receipt []byte, baseSequence uint64, err error) (sample, erro
 }
 
 func callHTTP(ctx context.Context, d *device, w workload, previous pollen.Hash) (sample, error) {
+	if o, found := operations[w.Operation]; found {
+		count, err := o.callHTTP(ctx, d, w)
+		return sample{}, o.checkCount(w, count, err)
+	}
 	path, header := "/v1/records/self/"+url.PathEscape(w.Name), http.Header{}
 	switch {
 	case w.Operation == "get":
@@ -166,12 +175,17 @@ func (d *device) runNode(ctx context.Context, w workload, keyFile string) (sampl
 }
 
 func callCommandLine(ctx context.Context, d *device, w workload, previous pollen.Hash) (sample, error) {
+	if o, found := operations[w.Operation]; found {
+		count, err := o.callCommandLine(ctx, d, w)
+		return sample{}, o.checkCount(w, count, err)
+	}
 	runCommand := func(input []byte, name string, arguments ...string) ([]byte, error) {
-		flags := []string{name, "--network", d.networkFile, "--cache-dir", d.directory + "/cache"}
-		return runProgram(ctx, input, "bin/pollen", append(flags, arguments...)...)
+		return d.runCommand(ctx, input, append([]string{name}, arguments...)...)
 	}
 	arguments := []string{"--json", "--key", d.directory + "/owner.key", w.Name}
 	switch {
+	case w.Operation == "get" && len(w.Addresses) > 1:
+		return sample{}, d.getBatchByCommand(ctx, w)
 	case w.Operation == "get":
 		value, err := runCommand(nil, "get", w.Addresses[0].String())
 		return sample{}, errors.Join(err, w.checkValue(value))
@@ -187,6 +201,27 @@ func callCommandLine(ctx context.Context, d *device, w workload, previous pollen
 	}
 	receipt, err := runCommand(w.encodeCounter(0), "put", arguments...)
 	return decodeReceipt(receipt, 0, err)
+}
+
+func (d *device) getBatchByCommand(ctx context.Context, w workload) error {
+	arguments := []string{"get", "--json"}
+	for _, address := range w.Addresses {
+		arguments = append(arguments, address.String())
+	}
+	output, err := d.runCommand(ctx, nil, arguments...)
+	results := make([]pollen.Result, len(w.Addresses))
+	decoder := json.NewDecoder(bytes.NewReader(output))
+	for index := 0; index < len(results) && err == nil; index++ {
+		err = decoder.Decode(&results[index])
+	}
+	return errors.Join(err, w.checkResults(results))
+}
+
+// runCommand runs pollen with the network and the cache of d. Its flags precede the program of an update.
+func (d *device) runCommand(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
+	end := slices.Index(append(slices.Clip(arguments), "--"), "--")
+	flags := []string{"--network", d.networkFile, "--cache-dir", d.directory + "/cache"}
+	return runProgram(ctx, input, "bin/pollen", slices.Concat(arguments[:end], flags, arguments[end:])...)
 }
 
 func runProgram(ctx context.Context, input []byte, program string, arguments ...string) ([]byte, error) {

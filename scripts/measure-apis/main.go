@@ -46,6 +46,11 @@ func listRows() []row {
 		{"get", 0, 1, 1}, {"get", 1024, 1, 1}, {"get", 4096, 1, 1},
 		{"get", 1024, 10, 1}, {"get", 1024, 100, 1}, {"get", 0, 500, 1}, {"get", 1024, 500, 1}, {"get", 4096, 500, 1},
 	}
+	rows = append(rows,
+		row{"append", 16, 1, 1}, row{"append", 1024, 1, 1}, row{"list inbox", 1024, 1, 1}, row{"list inbox", 1024, 256, 1},
+		row{"get in account", 1024, 1, 1}, row{"list account", 1024, 10, 1}, row{"list account", 1024, 1000, 1},
+		row{"large put", 32 << 10, 1, 1}, row{"large put", 1 << 20, 1, 1}, row{"large get", 32 << 10, 1, 1}, row{"large get", 1 << 20, 1, 1},
+	)
 	for _, deviceCount := range []int{1, contenderCount} {
 		for _, operation := range []string{"put", "conditional put", "update"} {
 			// Under contention, a conditional put on its own result would only fail.
@@ -102,10 +107,11 @@ type device struct {
 	key                    *pollen.Key
 	network                *pollen.Network
 	networkFile, directory string
+	uploadLimit            int
 }
 
 func startDevice(networkFile string, key *pollen.Key, uploadLimit int) (d *device, err error) {
-	d = &device{key: key, networkFile: networkFile}
+	d = &device{key: key, networkFile: networkFile, uploadLimit: uploadLimit}
 	if d.directory, err = os.MkdirTemp("", "measure-apis-"); err != nil {
 		return nil, err
 	}
@@ -137,9 +143,10 @@ func (d *device) preload(ctx context.Context, r row) (addresses []pollen.Address
 }
 
 func printRow(ctx context.Context, devices []*device, r row, recordCount int, cells *regexp.Regexp) (err error) {
+	o, isOperation := operations[r.operation]
 	isSkipped := func(a api) bool {
-		// The command line has no batch, and a read has no signer.
-		isUnsupported := a.name == commandLineName && r.batchSize > 1 || a.name == ownKeyName && r.operation == "get"
+		// A read has no signer, and only the peer signs an entry.
+		isUnsupported := a.name == ownKeyName && (r.operation == "get" || isOperation && r.operation != "large put")
 		return isUnsupported || !cells.MatchString(r.String()+" | "+a.name)
 	}
 	if !slices.ContainsFunc(apis, func(a api) bool { return !isSkipped(a) }) {
@@ -147,9 +154,15 @@ func printRow(ctx context.Context, devices []*device, r row, recordCount int, ce
 	}
 	w := workload{Operation: r.operation, ValueSize: r.valueSize, RepeatCount: 1 + max(recordCount/r.batchSize/r.deviceCount, 1)}
 	if r.operation == "get" {
-		if w.Addresses, err = devices[0].preload(ctx, r); err != nil {
-			return err
-		}
+		w.Addresses, err = devices[0].preload(ctx, r)
+	}
+	run := runTurn
+	if isOperation {
+		w.ItemCount, w.RepeatCount, run = r.batchSize, 1, runFirstCall
+		err = o.prepare(ctx, devices[0], &w)
+	}
+	if err != nil {
+		return err
 	}
 	samples := make([][]sample, len(apis))
 	for round := range roundCount {
@@ -158,7 +171,7 @@ func printRow(ctx context.Context, devices []*device, r row, recordCount int, ce
 				continue
 			}
 			w.Name = fmt.Sprint(r, a.name, round)
-			turn, err := runTurn(ctx, devices, a, w)
+			turn, err := run(ctx, devices, a, w)
 			if err != nil {
 				return fmt.Errorf("%s: %w", a.name, err)
 			}
@@ -193,6 +206,21 @@ func runTurn(ctx context.Context, devices []*device, a api, w workload) (measure
 		err = devices[0].checkCounter(ctx, w.Name, slices.Concat(results...))
 	}
 	return measured, err
+}
+
+// runFirstCall runs w on a new device, which has its routes, but none of the entries or blobs that it would cache.
+func runFirstCall(ctx context.Context, devices []*device, a api, w workload) ([]sample, error) {
+	d, err := startDevice(devices[0].networkFile, devices[0].key, devices[0].uploadLimit)
+	if err != nil {
+		return nil, err
+	}
+	defer d.close()
+	warmUp := workload{Operation: "put", Name: "warm-up", RepeatCount: 1}
+	_, err = a.run(ctx, d, warmUp)
+	if err != nil {
+		return nil, err
+	}
+	return a.run(ctx, d, w)
 }
 
 // formatCell returns the median and the 99th percentile in milliseconds, and the share of each kind of failure.

@@ -21,13 +21,17 @@ const (
 
 // workload is a series of calls of one device, one after the other. clients/js/benchmark.js reads its JSON form.
 type workload struct {
-	// Operation is "get", "put", "conditional put" or "update".
+	// Operation is "get", "put", "conditional put", "update" or a key of operations.
 	Operation string `json:"operation"`
 	// Name is that of a write. Its value is a decimal counter, padded to ValueSize: a put resets it, and an update adds 1.
 	Name        string           `json:"name"`
 	ValueSize   int              `json:"valueSize"`
 	Addresses   []pollen.Address `json:"addresses"`
 	RepeatCount int              `json:"repeatCount"`
+	// Target is the address or the account of an operation, which has ItemCount entries or names.
+	Target    string `json:"target"`
+	Ticket    string `json:"ticket"`
+	ItemCount int    `json:"itemCount"`
 }
 
 // sample is the result of one call.
@@ -43,7 +47,7 @@ type sample struct {
 // caller makes one call of w. previous is the hash that the last one has saved, or zero.
 type caller func(ctx context.Context, d *device, w workload, previous pollen.Hash) (sample, error)
 
-// repeatCalls runs w, and fails at the first error that is no outage or unknown outcome of a write.
+// repeatCalls runs w, and fails at the first error that is no outage or unknown outcome.
 func (call caller) repeatCalls(ctx context.Context, d *device, w workload) (samples []sample, err error) {
 	var result sample
 	for range w.RepeatCount {
@@ -53,7 +57,7 @@ func (call caller) repeatCalls(ctx context.Context, d *device, w workload) (samp
 		switch {
 		case errors.Is(err, pollen.ErrOutcomeUnknown):
 			result.Outcome = outcomeUnknown
-		case errors.Is(err, pollen.ErrUnavailable) && w.Operation != "get":
+		case errors.Is(err, pollen.ErrUnavailable):
 			result.Outcome = outcomeUnavailable
 		case err != nil:
 			return nil, err
