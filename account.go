@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/record"
-	"pollen.example/pollen/internal/host/daemon"
 	"pollen.example/pollen/internal/host/node"
 )
 
@@ -66,9 +65,9 @@ func (c *Client) RevokeDevice(ctx context.Context, root *Key, device Owner) (*Ac
 
 func (c *Client) changeAccount(ctx context.Context, operation string, root *Key, change account.Change) (*Account, error) {
 	var devices []identity.ID
-	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		change.Root, change.Timeout, change.OnAttempt = (*identity.Key)(root), options.Timeout, options.OnAttempt
-		return c.getAccounts(client).Apply(change, func(saved []identity.ID, err error) {
+		return c.getAccounts(n).Apply(change, func(saved []identity.ID, err error) {
 			devices = saved
 			onDone(err)
 		})
@@ -83,8 +82,8 @@ func (c *Client) changeAccount(ctx context.Context, operation string, root *Key,
 // DeleteAccount deletes all names of the account of root, permanently: later calls fail with ErrRevoked. It is safe to repeat,
 // and fails with ErrNotFound if root has no account.
 func (c *Client) DeleteAccount(ctx context.Context, root *Key) error {
-	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		return c.getAccounts(client).Delete((*identity.Key)(root), options, onDone)
+	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return c.getAccounts(n).Delete((*identity.Key)(root), options, onDone)
 	}
 	_, err := c.startWrite(ctx, "delete account", root.Account(), lookup.WriteOptions{}, start).Saved()
 	return err
@@ -107,11 +106,24 @@ func (c *Client) ListRecords(ctx context.Context, id Owner) ([]Result, error) {
 	if err != nil && !errors.Is(err, ErrIncomplete) {
 		return nil, err
 	}
-	addresses := make([]Address, len(names))
+	results := make([]Result, len(names))
+	var unread []Address
 	for index, name := range names {
-		addresses[index] = Address{id, name}
+		address := Address{id, name.Name}
+		if name.Result == nil {
+			unread = append(unread, address)
+			continue
+		}
+		found, err := convertResult(*name.Result)
+		results[index] = Result{address, found, wrapError("get", address, err)}
 	}
-	return slices.DeleteFunc(c.GetBatch(ctx, addresses), func(result Result) bool { return errors.Is(result.Err, ErrNotFound) }), err
+	read := c.GetBatch(ctx, unread)
+	for index, name := range names {
+		if name.Result == nil {
+			results[index], read = read[0], read[1:]
+		}
+	}
+	return slices.DeleteFunc(results, func(result Result) bool { return errors.Is(result.Err, ErrNotFound) }), err
 }
 
 func readAccount[T any](
@@ -120,10 +132,8 @@ func readAccount[T any](
 	if !id.IsAccount() {
 		return result, errNoAccountID
 	}
-	ctx, timeout, cancel := limitContext(ctx)
-	defer cancel()
-	result, err = daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel {
-		return read(c.getAccounts(n.Client), identity.ID(id), timeout, finish)
+	result, err = awaitOperation(ctx, c, func(n *node.Node, timeout time.Duration, finish func(T, error)) env.Cancel {
+		return read(c.getAccounts(n), identity.ID(id), timeout, finish)
 	})
 	return result, convertReadError(err)
 }
@@ -138,8 +148,8 @@ func convertReadError(err error) error {
 	return err
 }
 
-func (c *Client) getAccounts(client *lookup.Client) *account.Client {
-	return &account.Client{Env: c.getDaemon().GetEnv(), Lookup: client, NetworkID: c.getDaemon().Network().ID}
+func (c *Client) getAccounts(n *node.Node) *account.Client {
+	return &account.Client{Env: c.getDaemon().GetEnv(), Lookup: n.Client, NetworkID: c.getDaemon().Network().ID}
 }
 
 // convertOwners never returns nil.

@@ -6,9 +6,12 @@ import (
 	"log/slog"
 	"time"
 
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/netfile"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
 )
 
 const (
@@ -79,4 +82,22 @@ func limitContext(ctx context.Context) (context.Context, time.Duration, context.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout+deadlineDelay)
 	return ctx, timeout, cancel
+}
+
+// awaitOperation runs start on the event loop, with the timeout that ctx leaves, and waits for its result.
+func awaitOperation[T any](ctx context.Context, c *Client, start func(n *node.Node, timeout time.Duration, finish func(T, error)) env.Cancel) (T, error) {
+	ctx, timeout, cancel := limitContext(ctx)
+	defer cancel()
+	return daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel { return start(n, timeout, finish) })
+}
+
+// awaitAt is awaitOperation for a valid address. operation describes an error.
+func awaitAt[T any](
+	ctx context.Context, c *Client, operation string, address Address, start func(*node.Node, time.Duration, func(T, error)) env.Cancel,
+) (result T, err error) {
+	err = record.ValidateName(address.Name)
+	if err == nil {
+		result, err = awaitOperation(ctx, c, start)
+	}
+	return result, wrapError(operation, address, err)
 }

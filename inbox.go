@@ -17,7 +17,6 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/record"
-	"pollen.example/pollen/internal/host/daemon"
 	"pollen.example/pollen/internal/host/node"
 )
 
@@ -107,15 +106,13 @@ func (c *Client) IssueTicket(key *Key, name, label string) Ticket {
 // CreateInbox saves the inbox name of key, to which anyone can append. An existing inbox keeps its entries and gets the
 // limits, of which there may be one. Inboxes and records do not share their names.
 func (c *Client) CreateInbox(ctx context.Context, key *Key, name string, limits ...InboxLimits) error {
-	address := Address{key.Owner(), name}
 	converted, err := cmp.Or(limits...).toInternal()
 	if err != nil {
-		return wrapError("create inbox", address, err)
+		return wrapError("create inbox", Address{key.Owner(), name}, err)
 	}
-	_, err = runOnInbox(ctx, c, "create inbox", address, func(inboxes *inbox.Client, timeout time.Duration, finish func(any, error)) env.Cancel {
-		return inboxes.Create((*identity.Key)(key), name, converted, timeout, func(err error) { finish(nil, err) })
+	return c.changeInbox(ctx, "create inbox", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
+		return inboxes.Create((*identity.Key)(key), name, converted, timeout, onDone)
 	})
-	return err
 }
 
 // AppendEntry saves value in the inbox at address, signed by sender. Without a ticket, of which there may be one, it
@@ -127,9 +124,9 @@ func (c *Client) AppendEntry(ctx context.Context, sender *Key, address Address, 
 		options.Ticket = &chosen.secret
 	}
 	var id record.ItemID
-	_, err := c.startWrite(ctx, "append to", address, lookup.WriteOptions{}, func(client *lookup.Client, write lookup.WriteOptions, onDone func(error)) env.Cancel {
+	_, err := c.startWrite(ctx, "append to", address, lookup.WriteOptions{}, func(n *node.Node, write lookup.WriteOptions, onDone func(error)) env.Cancel {
 		options.Timeout, options.OnAttempt = write.Timeout, write.OnAttempt
-		return c.getInboxes(client).Append(options, func(saved record.ItemID, err error) {
+		return n.Inboxes.Append(options, func(saved record.ItemID, err error) {
 			id = saved
 			onDone(err)
 		})
@@ -143,8 +140,8 @@ func (c *Client) AppendEntry(ctx context.Context, sender *Key, address Address, 
 // ListEntries returns, in the order of their IDs, all entries that were saved before the call and are not acknowledged. It
 // may also return entries whose append is in progress or has an unknown outcome. With ErrIncomplete it returns some entries.
 func (c *Client) ListEntries(ctx context.Context, address Address) ([]Entry, error) {
-	entries, err := runOnInbox(ctx, c, "list", address, func(inboxes *inbox.Client, timeout time.Duration, finish func([]inbox.Entry, error)) env.Cancel {
-		return inboxes.List(identity.ID(address.Owner), address.Name, timeout, finish)
+	entries, err := awaitAt(ctx, c, "list", address, func(n *node.Node, timeout time.Duration, finish func([]inbox.Entry, error)) env.Cancel {
+		return n.Inboxes.List(identity.ID(address.Owner), address.Name, timeout, finish)
 	})
 	return convertEntries(entries, err), err
 }
@@ -156,11 +153,9 @@ func (c *Client) AcknowledgeEntries(ctx context.Context, key *Key, name string, 
 	for index, id := range ids {
 		converted[index] = record.ItemID(id)
 	}
-	start := func(inboxes *inbox.Client, timeout time.Duration, finish func(any, error)) env.Cancel {
-		return inboxes.Acknowledge((*identity.Key)(key), name, converted, timeout, func(err error) { finish(nil, err) })
-	}
-	_, err := runOnInbox(ctx, c, "acknowledge entries of", Address{key.Owner(), name}, start)
-	return err
+	return c.changeInbox(ctx, "acknowledge entries of", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
+		return inboxes.Acknowledge((*identity.Key)(key), name, converted, timeout, onDone)
+	})
 }
 
 // ReceiveEntries passes each entry of the inbox name of key to handle, and acknowledges those for which it returns nil. The
@@ -186,11 +181,9 @@ func (c *Client) ReceiveEntries(ctx context.Context, key *Key, name string, hand
 // DiscardOverflow removes, unread, entries of the senders whose flood makes the listings of the inbox name of key incomplete:
 // of the strangers, or of the holders of a ticket. It keeps all other entries, and is safe to repeat.
 func (c *Client) DiscardOverflow(ctx context.Context, key *Key, name string) error {
-	start := func(inboxes *inbox.Client, timeout time.Duration, finish func(any, error)) env.Cancel {
-		return inboxes.DiscardOverflow((*identity.Key)(key), name, timeout, func(err error) { finish(nil, err) })
-	}
-	_, err := runOnInbox(ctx, c, "discard overflow of", Address{key.Owner(), name}, start)
-	return err
+	return c.changeInbox(ctx, "discard overflow of", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
+		return inboxes.DiscardOverflow((*identity.Key)(key), name, timeout, onDone)
+	})
 }
 
 // InboxResult is one state of a watched inbox: Entries and Err are those of [Client.ListEntries].
@@ -239,20 +232,12 @@ func convertEntries(entries []inbox.Entry, err error) []Entry {
 	return converted
 }
 
-func (c *Client) getInboxes(client *lookup.Client) *inbox.Client {
-	return &inbox.Client{Env: c.getDaemon().GetEnv(), Lookup: client, NetworkID: c.getDaemon().Network().ID}
-}
-
-func runOnInbox[T any](
-	ctx context.Context, c *Client, operation string, address Address, start func(*inbox.Client, time.Duration, func(T, error)) env.Cancel,
-) (result T, err error) {
-	ctx, timeout, cancel := limitContext(ctx)
-	defer cancel()
-	err = record.ValidateName(address.Name)
-	if err == nil {
-		result, err = daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel {
-			return start(n.Inboxes, timeout, finish)
-		})
-	}
-	return result, wrapError(operation, address, err)
+// changeInbox runs start, an operation of the owner of the inbox name.
+func (c *Client) changeInbox(
+	ctx context.Context, operation string, owner *Key, name string, start func(*inbox.Client, time.Duration, func(error)) env.Cancel,
+) error {
+	_, err := awaitAt(ctx, c, operation, Address{owner.Owner(), name}, func(n *node.Node, timeout time.Duration, finish func(any, error)) env.Cancel {
+		return start(n.Inboxes, timeout, func(err error) { finish(nil, err) })
+	})
+	return err
 }

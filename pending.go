@@ -67,7 +67,7 @@ func newFailedWrite(err error) *PendingWrite {
 }
 
 // writeStarter starts a write on the event loop.
-type writeStarter func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel
+type writeStarter func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel
 
 // startWrite runs start after that of every earlier call. operation and subject describe an error.
 func (c *Client) startWrite(
@@ -79,7 +79,7 @@ func (c *Client) startWrite(
 	// A derived context may learn of a cancellation later than its parent's Err does.
 	options.CheckCancelled = func() error { return cmp.Or(callerContext.Err(), ctx.Err()) }
 	running := daemon.Begin(ctx, c.getDaemon(), func(n *node.Node, finish func(hasFinished bool, err error)) env.Cancel {
-		return start(n.Client, options, func(err error) { finish(true, err) })
+		return start(n, options, func(err error) { finish(true, err) })
 	})
 	go func() {
 		defer close(w.finished)

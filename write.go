@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/record"
-	"pollen.example/pollen/internal/host/daemon"
 	"pollen.example/pollen/internal/host/node"
 )
 
@@ -83,8 +82,8 @@ func (c *Client) startDraft(
 	draft.ExpiresAt = chosen.expiresAt
 	unsigned, converted := *draft.toInternal(), chosen.toInternal()
 	converted.BlobKey = findDeletedBlob(Address{key.Owner(), draft.Name}, draft.Kind)
-	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		return client.Put((*identity.Key)(key), unsigned, options, func(_ *record.Record, err error) { onDone(err) })
+	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return n.Client.Put((*identity.Key)(key), unsigned, options, func(_ *record.Record, err error) { onDone(err) })
 	}
 	return c.startWrite(ctx, operation, subject, converted, start)
 }
@@ -128,8 +127,8 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, options lo
 	if len(records) == 1 {
 		subject, options.BlobKey = records[0].Address(), findDeletedBlob(records[0].Address(), records[0].Kind)
 	}
-	start := func(client *lookup.Client, options lookup.WriteOptions, onDone func(error)) env.Cancel {
-		return client.Write(signed, options, onDone)
+	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return n.Client.Write(signed, options, onDone)
 	}
 	return c.startWrite(ctx, "publish", subject, options, start)
 }
@@ -140,7 +139,9 @@ func (c *Client) GetNextSequence(ctx context.Context, address Address) (uint64, 
 	if address.Owner.IsAccount() {
 		return 0, wrapError("get next sequence of", address, fmt.Errorf("%w: a device signs with Put and InAccount", ErrInvalid))
 	}
-	return queryGroup(ctx, c, "get next sequence of", address, (*lookup.Client).GetNextSequence)
+	return awaitAt(ctx, c, "get next sequence of", address, func(n *node.Node, timeout time.Duration, finish func(uint64, error)) env.Cancel {
+		return n.Client.GetNextSequence(address.deriveKey(), timeout, finish)
+	})
 }
 
 // ProposeSequence is [Client.GetNextSequence]. ballot is always nil.
@@ -152,15 +153,15 @@ func (c *Client) ProposeSequence(ctx context.Context, address Address) (sequence
 // GetNetworkTime returns the time by which a record at address expires, to within about a second:
 // the median of the clocks of a quorum, at a moment during the call.
 func (c *Client) GetNetworkTime(ctx context.Context, address Address) (time.Time, error) {
-	return queryGroup(ctx, c, "get network time for", address, (*lookup.Client).GetNetworkTime)
+	return awaitAt(ctx, c, "get network time for", address, func(n *node.Node, timeout time.Duration, finish func(time.Time, error)) env.Cancel {
+		return n.Client.GetNetworkTime(address.deriveKey(), timeout, finish)
+	})
 }
 
 // GetExpiry returns the network time at which lifetime ends if it begins during the call, for a blob to be signed
 // elsewhere. Unlike GetNetworkTime, it needs no particular range to be available.
 func (c *Client) GetExpiry(ctx context.Context, lifetime time.Duration) (time.Time, error) {
-	ctx, timeout, cancel := limitContext(ctx)
-	defer cancel()
-	now, err := daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(time.Time, error)) env.Cancel {
+	now, err := awaitOperation(ctx, c, func(n *node.Node, timeout time.Duration, finish func(time.Time, error)) env.Cancel {
 		// The key only selects the first group to ask.
 		return n.Client.GetTimeOfAnyGroup(Address{Name: rand.Text()}.deriveKey(), timeout, finish)
 	})
@@ -168,18 +169,4 @@ func (c *Client) GetExpiry(ctx context.Context, lifetime time.Duration) (time.Ti
 		return time.Time{}, wrapError("get expiry for", lifetime, err)
 	}
 	return now.Add(lifetime).Round(time.Second), nil
-}
-
-// groupQuery is a method of lookup.Client that asks the group of key.
-type groupQuery[T any] func(client *lookup.Client, key keyspace.Key, timeout time.Duration, onDone func(T, error)) env.Cancel
-
-func queryGroup[T any](ctx context.Context, c *Client, operation string, address Address, query groupQuery[T]) (result T, err error) {
-	ctx, timeout, cancel := limitContext(ctx)
-	defer cancel()
-	if err = record.ValidateName(address.Name); err == nil {
-		result, err = daemon.Await(ctx, c.getDaemon(), func(n *node.Node, finish func(T, error)) env.Cancel {
-			return query(n.Client, address.deriveKey(), timeout, finish)
-		})
-	}
-	return result, wrapError(operation, address, err)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"pollen.example/pollen"
 )
 
@@ -30,15 +32,15 @@ func (f accountFlag) addAccount(options ...pollen.WriteOption) []pollen.WriteOpt
 	return append(options, pollen.InAccount(*f.Account))
 }
 
-func (f jsonFlag) printDevices(account *pollen.Account, err error) error {
+func describeDevices(account *pollen.Account, err error) (result, error) {
 	if err != nil {
-		return err
+		return result{}, err
 	}
 	var text strings.Builder
 	for _, device := range account.Devices {
 		fmt.Fprintln(&text, device)
 	}
-	return f.printResult(account, text.String())
+	return result{account, text.String()}, nil
 }
 
 type accountCreateCommand struct {
@@ -48,12 +50,9 @@ type accountCreateCommand struct {
 }
 
 func (c *accountCreateCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) error {
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) (result, error) {
 		created, err := client.CreateAccount(ctx, root, c.Devices...)
-		if err != nil {
-			return err
-		}
-		return c.printResult(created, created.ID.String()+"\n")
+		return result{created, fmt.Sprintln(root.Account())}, err
 	})
 }
 
@@ -64,16 +63,16 @@ type addDeviceCommand struct {
 }
 
 func (c *addDeviceCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) error {
-		return c.printDevices(client.AddDevice(ctx, root, c.Device))
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) (result, error) {
+		return describeDevices(client.AddDevice(ctx, root, c.Device))
 	})
 }
 
 type revokeDeviceCommand addDeviceCommand
 
 func (c *revokeDeviceCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) error {
-		return c.printDevices(client.RevokeDevice(ctx, root, c.Device))
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) (result, error) {
+		return describeDevices(client.RevokeDevice(ctx, root, c.Device))
 	})
 }
 
@@ -85,31 +84,20 @@ type listDevicesCommand struct {
 
 func (c *listDevicesCommand) Run(ctx context.Context) error {
 	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		return c.printDevices(client.GetAccount(ctx, c.Account))
+		output, err := describeDevices(client.GetAccount(ctx, c.Account))
+		if err != nil {
+			return err
+		}
+		return c.printResult(output.value, output.text)
 	})
 }
 
 type listRecordsCommand listDevicesCommand
 
-func (c *listRecordsCommand) Run(ctx context.Context) error {
-	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		results, err := client.ListRecords(ctx, c.Account)
-		return errors.Join(err, c.printResults(results))
+func (c *listRecordsCommand) Run(ctx context.Context, command *kong.Context) error {
+	return c.printBatch(ctx, command, func(ctx context.Context, client *pollen.Client) ([]pollen.Result, error) {
+		return client.ListRecords(ctx, c.Account)
 	})
-}
-
-// printResults writes one line for each of results, and returns the first error that a repetition could avoid.
-func (f jsonFlag) printResults(results []pollen.Result) (failure error) {
-	for _, result := range results {
-		err := f.printResult(result, formatResult(result))
-		if err != nil {
-			return err
-		}
-		if failure == nil && !errors.Is(result.Err, pollen.ErrNotFound) && !errors.Is(result.Err, pollen.ErrSignerRevoked) {
-			failure = result.Err
-		}
-	}
-	return failure
 }
 
 type accountDeleteCommand struct {
@@ -122,11 +110,7 @@ func (c *accountDeleteCommand) Run(ctx context.Context) error {
 	if !c.Yes {
 		return &commandError{errors.New("the deletion of an account cannot be undone"), exitUsage, "confirm it with --yes"}
 	}
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) error {
-		err := client.DeleteAccount(ctx, root)
-		if err != nil {
-			return err
-		}
-		return c.printResult(struct{}{}, "")
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, root *pollen.Key) (result, error) {
+		return emptyResult, client.DeleteAccount(ctx, root)
 	})
 }

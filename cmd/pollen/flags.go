@@ -70,7 +70,7 @@ func (f timeoutFlag) runWithProgress(ctx context.Context, operation func(context
 		case err := <-finished:
 			return err
 		case <-time.After(progressInterval):
-			printProgress("waiting for the network (%s of %s)", elapsed, f.Timeout)
+			printProgress("waiting for the network (%s)", elapsed)
 		}
 	}
 }
@@ -108,4 +108,39 @@ func (f connectionFlags) useClient(ctx context.Context, operation func(context.C
 	}
 	err = f.runWithProgress(ctx, func(ctx context.Context) error { return operation(ctx, client) })
 	return errors.Join(err, client.Close())
+}
+
+// result is the output of a command: value with --json, and otherwise text.
+type result struct {
+	value any
+	text  string
+}
+
+// emptyResult is that of a command whose success needs no text.
+var emptyResult = result{value: struct{}{}}
+
+// describeField returns a result of one line, or of one JSON field.
+func describeField(name string, value any) result {
+	return result{map[string]any{name: value}, fmt.Sprintln(value)}
+}
+
+// signingFlags are those of the commands that need a key and a client.
+type signingFlags struct {
+	clientFlags
+	keyFlag
+}
+
+// printSignedCall is useClient with the key. It prints the result of call unless that fails.
+func (f signingFlags) printSignedCall(ctx context.Context, call func(context.Context, *pollen.Client, *pollen.Key) (result, error)) error {
+	key, err := loadKey(f.Key)
+	if err != nil {
+		return err
+	}
+	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+		output, err := call(ctx, client, key)
+		if err != nil {
+			return err
+		}
+		return f.printResult(output.value, output.text)
+	})
 }

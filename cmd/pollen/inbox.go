@@ -23,21 +23,6 @@ type inboxCommand struct {
 	DiscardOverflow inboxDiscardCommand `cmd:"" help:"Remove, unread, entries of the senders whose flood makes the listing incomplete."`
 }
 
-// signingFlags are those of the commands that need a key and a client.
-type signingFlags struct {
-	clientFlags
-	keyFlag
-}
-
-// useKey is useClient with the key.
-func (f signingFlags) useKey(ctx context.Context, operation func(context.Context, *pollen.Client, *pollen.Key) error) error {
-	key, err := loadKey(f.Key)
-	if err != nil {
-		return err
-	}
-	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error { return operation(ctx, client, key) })
-}
-
 // inboxLimit and inboxTicket may start with a hyphen, which kong's own decoders would take for the next flag.
 type (
 	inboxLimit  int
@@ -70,14 +55,10 @@ type inboxCreateCommand struct {
 }
 
 func (c *inboxCreateCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
 		address := pollen.Address{Owner: key.Owner(), Name: string(c.Name)}
 		limits := pollen.InboxLimits{StrangerCapacity: int(c.StrangerCapacity), TicketCapacity: int(c.TicketCapacity), WorkBits: int(c.WorkBits)}
-		err := client.CreateInbox(ctx, key, address.Name, limits)
-		if err != nil {
-			return err
-		}
-		return c.printResult(map[string]any{"address": address}, formatAddress(address)+"\n")
+		return result{map[string]any{"address": address}, formatAddress(address) + "\n"}, client.CreateInbox(ctx, key, address.Name, limits)
 	})
 }
 
@@ -89,9 +70,9 @@ type inboxTicketCommand struct {
 }
 
 func (c *inboxTicketCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(_ context.Context, client *pollen.Client, key *pollen.Key) error {
-		text, _ := client.IssueTicket(key, string(c.Name), c.Label).MarshalText() // It never fails.
-		return c.printResult(map[string]any{"ticket": string(text)}, string(text)+"\n")
+	return c.printSignedCall(ctx, func(_ context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
+		text, err := client.IssueTicket(key, string(c.Name), c.Label).MarshalText()
+		return describeField("ticket", string(text)), err
 	})
 }
 
@@ -108,12 +89,9 @@ func (c *inboxAppendCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
 		id, err := client.AppendEntry(ctx, key, pollen.Address(c.Address), value, pollen.Ticket(c.Ticket))
-		if err != nil {
-			return err
-		}
-		return c.printResult(map[string]any{"id": id}, id.String()+"\n")
+		return describeField("id", id), err
 	})
 }
 
@@ -178,12 +156,8 @@ type inboxAcknowledgeCommand struct {
 }
 
 func (c *inboxAcknowledgeCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
-		err := client.AcknowledgeEntries(ctx, key, string(c.Name), c.IDs...)
-		if err != nil {
-			return err
-		}
-		return c.printResult(struct{}{}, "")
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
+		return emptyResult, client.AcknowledgeEntries(ctx, key, string(c.Name), c.IDs...)
 	})
 }
 
@@ -194,11 +168,7 @@ type inboxDiscardCommand struct {
 }
 
 func (c *inboxDiscardCommand) Run(ctx context.Context) error {
-	return c.useKey(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) error {
-		err := client.DiscardOverflow(ctx, key, string(c.Name))
-		if err != nil {
-			return err
-		}
-		return c.printResult(struct{}{}, "")
+	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
+		return emptyResult, client.DiscardOverflow(ctx, key, string(c.Name))
 	})
 }

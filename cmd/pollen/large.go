@@ -18,8 +18,7 @@ type largeCommand struct {
 }
 
 type largePutCommand struct {
-	clientFlags
-	keyFlag
+	signingFlags
 	blobExpiryFlag
 
 	File string `arg:"" default:"-" help:"The value, at most 1 MiB (default: standard input)."`
@@ -44,7 +43,8 @@ func (c *largePutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.printBlobAddress(address, savedInField{})
+	receipt := describeBlob(address, savedInField{})
+	return c.printResult(receipt.value, receipt.text)
 }
 
 // progressStepSize is the number of bytes between two progress lines without a terminal.

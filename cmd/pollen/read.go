@@ -1,16 +1,16 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
+
+	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
 )
@@ -44,7 +44,8 @@ type getCommand struct {
 	readFlags
 	hashFileFlag
 
-	Addresses []recordAddress `arg:"" name:"address" help:"OWNER/NAME, or that of a blob. With several, print one line for each."`
+	Batch     string          `help:"Also read the address in each line of this file, or of standard input for -." placeholder:"FILE" env:"-"`
+	Addresses []recordAddress `arg:"" optional:"" name:"address" help:"OWNER/NAME, or that of a blob. With several, print one line for each."`
 }
 
 func convertAddresses(arguments []recordAddress) (addresses []pollen.Address) {
@@ -54,19 +55,32 @@ func convertAddresses(arguments []recordAddress) (addresses []pollen.Address) {
 	return addresses
 }
 
-func (c *getCommand) Run(ctx context.Context) error {
-	addresses := convertAddresses(c.Addresses)
-	if len(addresses) > 1 && (c.Trace || c.HashFile != "") {
-		return fmt.Errorf("%w: --trace and --hash-file take one address, not %d", pollen.ErrInvalid, len(addresses))
+// Validate implements kong.Validatable.
+func (c *getCommand) Validate() error {
+	switch {
+	case len(c.Addresses) == 0 && c.Batch == "":
+		return errors.New("expected an address, or --batch")
+	case (len(c.Addresses) > 1 || c.Batch != "") && (c.Trace || c.HashFile != ""):
+		return errors.New("--trace and --hash-file take one address")
 	}
-	if len(addresses) > 1 {
-		return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-			return c.printResults(client.GetBatch(ctx, addresses))
+	return c.timeoutFlag.Validate()
+}
+
+func (c *getCommand) Run(ctx context.Context, command *kong.Context) error {
+	addresses := convertAddresses(c.Addresses)
+	if c.Batch != "" {
+		listed, err := readAddresses(ctx, c.Batch)
+		if err != nil {
+			return fmt.Errorf("read --batch: %w", err)
+		}
+		addresses = append(addresses, listed...)
+	} else if len(addresses) == 1 {
+		return c.printValue(ctx, addresses[0], func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
+			return c.saveHash(func() (*pollen.Record, error) { return client.Get(ctx, addresses[0]) })
 		})
 	}
-	address := addresses[0]
-	return c.printValue(ctx, address, func(ctx context.Context, client *pollen.Client) (*pollen.Record, error) {
-		return c.saveHash(func() (*pollen.Record, error) { return client.Get(ctx, address) })
+	return c.printBatch(ctx, command, func(ctx context.Context, client *pollen.Client) ([]pollen.Result, error) {
+		return client.GetBatch(ctx, addresses), nil
 	})
 }
 
@@ -102,25 +116,20 @@ func (c *watchCommand) Validate() error {
 	return nil
 }
 
-// applyChanges passes each line of input to watcher. The watch continues after the end of input.
-func applyChanges(watcher *pollen.Watcher, input io.Reader) error {
-	lines := bufio.NewScanner(input)
-	for lineNumber := 1; lines.Scan(); lineNumber++ {
-		text, isAdded := strings.CutPrefix(lines.Text(), "+")
-		if !isAdded && !strings.HasPrefix(text, "-") {
-			return fmt.Errorf("line %d of the standard input is %q, expected +ADDRESS or -ADDRESS", lineNumber, text)
-		}
-		address, err := pollen.ParseAddress(lines.Text()[1:])
-		if err == nil && isAdded {
-			err = watcher.Add(address)
-		} else if err == nil {
-			watcher.Remove(address)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d of the standard input: %w", lineNumber, err)
-		}
+// applyChange passes one line of the standard input to watcher.
+func applyChange(watcher *pollen.Watcher, line string) error {
+	if line[0] != '+' && line[0] != '-' {
+		return fmt.Errorf("the line is %q, expected +ADDRESS or -ADDRESS", line)
 	}
-	return lines.Err()
+	address, err := parseAddressLine(line[1:])
+	if err != nil {
+		return err
+	}
+	if line[0] == '+' {
+		return watcher.Add(address)
+	}
+	watcher.Remove(address)
+	return nil
 }
 
 func (c *watchCommand) Run(ctx context.Context) (err error) {
@@ -136,7 +145,10 @@ func (c *watchCommand) Run(ctx context.Context) (err error) {
 		warning.Stop()
 	}
 	if c.Stdin {
-		go func() { inputErrors <- applyChanges(watcher, os.Stdin) }()
+		// The watch continues after the end of the input.
+		go func() {
+			inputErrors <- scanLines(os.Stdin, func(line string) error { return applyChange(watcher, line) })
+		}()
 	}
 	for lineCount := uint(0); err == nil && (c.Count == 0 || lineCount < c.Count); {
 		select {

@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"time"
 
 	"pollen.example/pollen"
@@ -36,8 +34,7 @@ const recordUploadLimit = 400_000
 
 // writeFlags are those of the commands that sign a record.
 type writeFlags struct {
-	clientFlags
-	keyFlag
+	signingFlags
 
 	Wait string `help:"Has no effect: a write is saved once it is stored." enum:"saved,stored" default:"saved" hidden:""`
 }
@@ -52,71 +49,34 @@ type writeFunc func(context.Context, *pollen.Client, *pollen.Key) (*pollen.Recor
 
 // saveRecord runs write with the owner's key and prints the address of its result.
 func (f writeFlags) saveRecord(ctx context.Context, write writeFunc) error {
-	key, err := loadKey(f.Key)
-	if err != nil {
-		return err
+	var savedIn savedInField
+	if f.Wait == "stored" {
+		savedIn.SavedInMilliseconds = new(int64)
 	}
-	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
-		if err := client.SetUploadLimit(recordUploadLimit); err != nil {
-			return err
+	return f.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
+		err := client.SetUploadLimit(recordUploadLimit)
+		if err != nil {
+			return result{}, err
 		}
 		written, err := write(ctx, client, key)
 		if err != nil {
-			return err
+			return result{}, err
 		}
-		if f.Wait == "stored" {
-			return f.printReceipt(written, savedInField{new(int64)})
+		if written.Kind == pollen.KindBlob {
+			return describeBlob(written.BlobAddress(), savedIn), nil
 		}
-		return f.printReceipt(written, savedInField{})
+		return result{struct {
+			pollen.Receipt
+			savedInField
+		}{written.Receipt(), savedIn}, formatAddress(written.Address()) + "\n"}, nil
 	})
 }
 
-func (f writeFlags) printReceipt(written *pollen.Record, savedIn savedInField) error {
-	if written.Kind != pollen.KindBlob {
-		return f.printResult(struct {
-			pollen.Receipt
-			savedInField
-		}{written.Receipt(), savedIn}, formatAddress(written.Address())+"\n")
-	}
-	return f.printBlobAddress(written.BlobAddress(), savedIn)
-}
-
-func (f jsonFlag) printBlobAddress(address pollen.BlobAddress, savedIn savedInField) error {
-	return f.printResult(struct {
+func describeBlob(address pollen.BlobAddress, savedIn savedInField) result {
+	return result{struct {
 		savedInField
 		pollen.BlobReceipt
-	}{savedIn, address.Receipt()}, address.String()+"\n")
-}
-
-// readValue returns the content of path, or of standard input for "-". It ends early with ctx.
-func readValue(ctx context.Context, path string, maxSize int) (value []byte, err error) {
-	input := os.Stdin
-	if path != "-" {
-		if input, err = os.Open(path); err != nil {
-			return nil, fmt.Errorf("read value: %w", err)
-		}
-		defer input.Close()
-	}
-	finished := make(chan error, 1)
-	var content []byte
-	go func() {
-		var err error
-		content, err = io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
-		finished <- err
-	}()
-	select {
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	case err = <-finished:
-		value = content
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read value: %w", err)
-	}
-	if len(value) > maxSize {
-		return nil, fmt.Errorf("%w: %s exceeds the limit of %d bytes", pollen.ErrValueTooLarge, input.Name(), maxSize)
-	}
-	return value, nil
+	}{savedIn, address.Receipt()}, address.String() + "\n"}
 }
 
 type putCommand struct {

@@ -139,6 +139,8 @@ func (d *device) preload(ctx context.Context, r row) (addresses []pollen.Address
 		}
 		addresses = append(addresses, records[index].Address())
 	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	return addresses, d.peer.Publish(ctx, records...)
 }
 

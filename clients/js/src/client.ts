@@ -276,7 +276,18 @@ export class PollenClient {
     const getOptions = shareTimeout(options);
     const body = Buffer.from(value);
     const { save, ...address } = await this.#prepareBlobs(options, new Deadline(options));
-    return { ...address, valueHash: await writeTree(body, (chunk) => save(chunk, new Deadline(getOptions()))) };
+    if (options.key) return { ...address, valueHash: await writeTree(body, (chunk) => save(chunk, new Deadline(getOptions()))) };
+    // The peer uploads only the blobs that the members lack.
+    const valueHash = await writeTree(body, async () => {});
+    const query = { if_expired: options.lifetimeMs === undefined ? "succeed" : "fail", ...encodeExpiry(address) };
+    const request: ApiRequest = { method: "POST", path: "/v1/large-values/self", query, body, isLong: true };
+    const receipt = await this.#callAsOwner<{ value_hash: string }>(request, getOptions());
+    if (receipt.value_hash !== valueHash) {
+      throw new PollenError("invalid", `the peer has saved the root ${receipt.value_hash}, expected ${valueHash}`, {
+        outcomeUnknown: true,
+      });
+    }
+    return { ...address, valueHash };
   }
 
   /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" or "expired" if there is none. */

@@ -3,7 +3,7 @@ import { join } from "node:path";
 import { stringify as encodeQuery } from "node:querystring";
 import { buffer } from "node:stream/consumers";
 
-import type { Deadline } from "./deadline.js";
+import { type Deadline, MAX_TIMEOUT_MS } from "./deadline.js";
 import { PollenError } from "./error.js";
 import { Limiter } from "./limiter.js";
 import { type VerifiedRequestOptions, VerifyingAgent } from "./proof.js";
@@ -29,6 +29,8 @@ export interface ApiRequest {
   isWrite?: boolean;
   /** Makes the request fail unless "self" stands for this owner. */
   owner?: string;
+  /** Leaves a default timeout to the peer, which counts it from the latest progress. */
+  isLong?: boolean;
 }
 
 export interface ApiResponse {
@@ -63,8 +65,9 @@ export class Connection {
     await limiter.acquire(deadline);
     try {
       const endpoint = await deadline.waitFor(this.#findEndpoint(), "the files of the data directory");
-      const timeoutMs = deadline.getRemainingMs();
-      const query = { ...apiRequest.query, timeout: `${timeoutMs}ms` };
+      const isUnlimited = apiRequest.isLong && deadline.isDefault;
+      const timeoutMs = isUnlimited ? MAX_TIMEOUT_MS : deadline.getRemainingMs();
+      const query = { ...apiRequest.query, ...(!isUnlimited && { timeout: `${timeoutMs}ms` }) };
       const response = await this.#open(endpoint, { ...apiRequest, query }, timeoutMs + RESPONSE_MARGIN_MS, deadline.signal);
       return { headers: response.headers, body: await buffer(response) };
     } catch (error) {

@@ -11,14 +11,17 @@ export interface RequestOptions {
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** The limit of the HTTP API. */
-const MAX_TIMEOUT_MS = 600_000;
+export const MAX_TIMEOUT_MS = 600_000;
 
 /** The timeout and the signal that all steps of one call share. */
 export class Deadline {
   readonly signal?: AbortSignal;
+  readonly isDefault: boolean;
   readonly #endMs: number;
 
-  constructor({ signal, timeoutMs = DEFAULT_TIMEOUT_MS }: RequestOptions = {}) {
+  constructor(options: RequestOptions = {}) {
+    const { signal, timeoutMs = DEFAULT_TIMEOUT_MS } = options;
+    this.isDefault = options.timeoutMs === undefined;
     if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
       throw new PollenError("invalid", `timeoutMs is ${timeoutMs}, expected a positive number up to ${MAX_TIMEOUT_MS}`);
     }

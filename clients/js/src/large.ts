@@ -8,9 +8,10 @@ const ROOT_MAGIC = Buffer.from("pollen large v1\0");
 const ROOT_HEADER_SIZE = ROOT_MAGIC.length + 4;
 const MAX_ROOT_BODY_SIZE = MAX_VALUE_SIZE - ROOT_HEADER_SIZE;
 const HASH_SIZE = 32;
-/** Keeps the peer's upload queue short, so that other writes hardly wait. */
-const CHUNK_WRITE_WINDOW = 2;
-const CHUNK_READ_WINDOW = 8;
+// These follow PutLargeValue of the Go client. The write window shrinks if a blob is slow, so that none times out behind others.
+const [MIN_WRITE_WINDOW, MAX_WRITE_WINDOW] = [2, 32];
+const SLOW_CHUNK_MS = 2500;
+const READ_WINDOW = 32;
 
 type BlobWriter = (value: Buffer) => Promise<unknown>;
 type BlobReader = (valueHash: string) => Promise<Buffer | null>;
@@ -28,19 +29,30 @@ export async function writeTree(value: Buffer, putBlob: BlobWriter): Promise<str
   let level = value;
   while (level.length > MAX_ROOT_BODY_SIZE) {
     const chunks = splitBuffer(level, MAX_VALUE_SIZE);
-    const writes: Promise<unknown>[] = [];
-    for (const chunk of chunks) {
-      await writes.at(-CHUNK_WRITE_WINDOW);
-      writes.push(putBlob(chunk));
-      writes.at(-1)?.catch(() => {}); // It may fail while an earlier one is awaited.
-    }
-    await Promise.all(writes);
+    await writeChunks(chunks, putBlob);
     level = Buffer.from(chunks.map((chunk) => computeHash(chunk)).join(""), "hex");
   }
   const root = Buffer.concat([ROOT_MAGIC, Buffer.alloc(4), level]);
   root.writeUInt32BE(value.length, ROOT_MAGIC.length);
   await putBlob(root);
   return computeHash(root);
+}
+
+async function writeChunks(chunks: Buffer[], putBlob: BlobWriter): Promise<void> {
+  const running = new Set<Promise<void>>();
+  let window = MIN_WRITE_WINDOW;
+  for (const chunk of chunks) {
+    while (running.size >= window) await Promise.race(running);
+    const startMs = performance.now();
+    const write = putBlob(chunk).then(() => {
+      const change = performance.now() - startMs < SLOW_CHUNK_MS ? 2 : -2;
+      window = Math.min(Math.max(window + change, MIN_WRITE_WINDOW), MAX_WRITE_WINDOW);
+      running.delete(write);
+    });
+    write.catch(() => {}); // A failed write stays in running, and fails the next wait.
+    running.add(write);
+  }
+  await Promise.all(running);
 }
 
 /** Yields the chunks of the value under rootHash, in order. */
@@ -58,7 +70,7 @@ async function* readLevel(rootBody: Buffer, size: number, getBlob: BlobReader): 
   if (size <= MAX_ROOT_BODY_SIZE) return yield checkChunk(rootBody, size);
   let remainingSize = size;
   for await (const hashes of readLevel(rootBody, Math.ceil(size / MAX_VALUE_SIZE) * HASH_SIZE, getBlob)) {
-    for (const window of splitBuffer(hashes, CHUNK_READ_WINDOW * HASH_SIZE)) {
+    for (const window of splitBuffer(hashes, READ_WINDOW * HASH_SIZE)) {
       for (const chunk of await Promise.all(splitBuffer(window, HASH_SIZE).map((hash) => getBlob(hash.toString("hex"))))) {
         yield checkChunk(chunk, Math.min(remainingSize, MAX_VALUE_SIZE));
         remainingSize -= MAX_VALUE_SIZE;

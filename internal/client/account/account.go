@@ -187,9 +187,15 @@ func (c *Client) ListDevices(account identity.ID, timeout time.Duration, onDone 
 	})
 }
 
+// Name is a name of an account. Result is its state, or nil if that needs a read.
+type Name struct {
+	Name   string
+	Result *lookup.GetResult
+}
+
 // ListNames passes the sorted names to onDone that had a saved record before the call, except validly deleted ones.
 // With lookup.ErrIncomplete it passes some of them.
-func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone func([]string, error)) env.Cancel {
+func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone func([]Name, error)) env.Cancel {
 	return c.Lookup.List(record.DeriveKey(account, ""), lookup.ListOptions{Timeout: timeout}, func(listing *quorum.Listing, err error) {
 		if err == nil || errors.Is(err, lookup.ErrIncomplete) {
 			err = cmp.Or(checkControl(listing.GetControl().Record, nil), err)
@@ -198,14 +204,14 @@ func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone fu
 			onDone(nil, err)
 			return
 		}
-		var names []string
+		var names []Name
 		for _, item := range listing.ListItems() {
 			r := listing.GetRecord(item.Key)
 			if r.IsSignedByDevice() && (!r.IsDeletion() || r.IsRevokedBy(listing.GetControl().Record)) {
-				names = append(names, r.Name)
+				names = append(names, Name{r.Name, c.Lookup.ResolveListed(listing, r)})
 			}
 		}
-		slices.Sort(names)
+		slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.Name, b.Name) })
 		onDone(names, err)
 	})
 }

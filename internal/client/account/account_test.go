@@ -87,8 +87,10 @@ func (f *fixture) signLast(template *record.Record, name string) *record.Record 
 
 func (f *fixture) listNames() (names []string, err error) {
 	err = static.Await(f.Cluster, func(onDone func(error)) {
-		f.addAccountClient().ListNames(f.id, 0, func(listed []string, err error) {
-			names = listed
+		f.addAccountClient().ListNames(f.id, 0, func(listed []account.Name, err error) {
+			for _, name := range listed {
+				names = append(names, name.Name)
+			}
 			onDone(err)
 		})
 	})
@@ -296,6 +298,37 @@ func TestMergedNamesOfARevokedDeviceHideNoLaterName(t *testing.T) {
 	names, err := f.listNames()
 	require.ErrorIs(t, err, lookup.ErrIncomplete)
 	require.Contains(t, names, "new")
+}
+
+func TestListingResolvesOnlyTheNamesThatNeedNoRead(t *testing.T) {
+	f := startFixture(t, 4)
+	reader := f.addAccountClient()
+	f.requirePut(laptop, "revoked", "")
+	f.revokeLaptop()
+	saved, replaced := f.requirePut(phone, "saved", "value"), f.requirePut(phone, "replaced", "old")
+	resign := func(draft record.Record) *record.Record {
+		signed, err := record.Sign(draft, f.Parameters.ID, phone)
+		require.NoError(t, err)
+		return signed
+	}
+	expiring, lost := *saved, *replaced
+	expiring.Name, expiring.ExpiresAt = "expiring", 1
+	f.StoreRecord(resign(expiring), f.members)
+	// The reader has returned a version that the members then lose.
+	lost.Sequence++
+	f.StoreRecord(resign(lost), f.members)
+	static.Await(f.Cluster, func(onDone func(lookup.GetResult)) { reader.Lookup.Get(replaced.Key(), lookup.GetOptions{}, onDone) })
+	for _, member := range f.members {
+		member.Store.Discard(replaced.Key())
+	}
+	f.StoreRecord(replaced, f.members)
+
+	names := static.Await(f.Cluster, func(onDone func([]account.Name)) {
+		reader.ListNames(f.id, 0, func(listed []account.Name, _ error) { onDone(listed) })
+	})
+	require.Equal(t, []account.Name{{Name: "expiring"}, {Name: "replaced"}}, names[:2])
+	require.ErrorIs(t, names[2].Result.Err, lookup.ErrSignerRevoked)
+	require.Equal(t, saved.Version(), names[3].Result.Record.Version())
 }
 
 func TestDeletionFreesAllNamesForGood(t *testing.T) {

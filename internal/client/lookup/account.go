@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/client/watch"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 )
 
@@ -49,6 +50,21 @@ func checkSigner(found, control GetResult) GetResult {
 		return GetResult{Err: err}
 	}
 	return found
+}
+
+// ResolveListed returns what Get would for r, a record in the listing of an account, or nil if only Get can tell.
+func (c *Client) ResolveListed(listing *quorum.Listing, r *record.Record) *GetResult {
+	control := listing.GetControl().Record
+	isOutdated := func(listed *record.Record) bool { return c.cache.getMinVersion(listed.Key()).Compare(listed.Version()) > 0 }
+	if listing.IsPartial || r.ExpiresAt != 0 || !r.IsValidInEra(listing.Era) || isOutdated(r) || isOutdated(control) {
+		return nil
+	}
+	for _, listed := range []*record.Record{r, control} {
+		if c.cache.getMinVersion(listed.Key()) != listed.Version() {
+			c.cache.remember(observation{GetResult: GetResult{Record: listed}})
+		}
+	}
+	return new(checkSigner(GetResult{Record: r}, GetResult{Record: control}))
 }
 
 // Get passes a version of key to onDone that is no older than the last saved write, nor than any version that this client

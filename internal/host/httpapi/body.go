@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/base/fileio"
 )
 
 // WriteJSON answers 200 with value.
@@ -71,8 +72,9 @@ func readOptionalJSON(r *http.Request, limit int, target any) error {
 }
 
 func decodeJSON(body []byte, target any) error {
+	body, err := fileio.DecodeText(body)
 	// The decoder would substitute U+FFFD, and so name another record.
-	if !utf8.Valid(body) || hasUnpairedSurrogate(body) {
+	if err != nil || !utf8.Valid(body) || hasUnpairedSurrogate(body) {
 		return newBadRequest("body has invalid UTF-8 or an unpaired surrogate")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))

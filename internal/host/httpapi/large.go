@@ -13,7 +13,11 @@ func (a *peerAPI) postLargeValue(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	address, err := a.client.PutLargeValue(r.Context(), a.key, bytes.NewReader(value), nil, expiry)
+	options, err := parseIfExpired(r)
+	if err != nil {
+		return err
+	}
+	address, err := a.client.PutLargeValue(r.Context(), a.key, bytes.NewReader(value), nil, append(options, expiry)...)
 	if err != nil {
 		return err
 	}

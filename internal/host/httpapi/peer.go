@@ -68,7 +68,7 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 		newTimedRoute(http.MethodPost, "/v1/blobs/self", a.postOwnBlob, "wait", "if_expired", "expires_in", "expires_at"),
 		newReadRoute(http.MethodGet, "/v1/blobs/{owner}/{value_hash}", a.getBlob),
 		newTimedRoute(http.MethodPut, "/v1/blobs/{owner}/{value_hash}", a.putSignedBlob, "wait", "if_expired"),
-		{Method: http.MethodPost, Path: "/v1/large-values/self", Parameters: []string{"expires_in", "expires_at"}, Handler: a.postLargeValue},
+		{Method: http.MethodPost, Path: "/v1/large-values/self", Parameters: []string{"if_expired", "expires_in", "expires_at"}, Handler: a.postLargeValue},
 		{Method: http.MethodGet, Path: "/v1/large-values/{owner}/{value_hash}", Handler: a.getLargeValue},
 		newTimedRoute(http.MethodPut, "/v1/accounts/self", a.createAccount),
 		newTimedRoute(http.MethodDelete, "/v1/accounts/self", a.deleteAccount),

@@ -23,20 +23,25 @@ type writeStarter func(ctx context.Context, options ...pollen.WriteOption) *poll
 // runWrite starts the write of r with options and those of its query, and waits until it is saved.
 func runWrite(w http.ResponseWriter, r *http.Request, options []pollen.WriteOption, start writeStarter) (*pollen.Record, error) {
 	stage, stageErr := parseChoice(r, "wait", "saved", "stored")
-	ifExpired, ifExpiredErr := parseChoice(r, "if_expired", "succeed", "fail")
+	ifExpired, ifExpiredErr := parseIfExpired(r)
 	if err := cmp.Or(stageErr, ifExpiredErr); err != nil {
 		return nil, err
 	}
-	if ifExpired == "fail" {
-		options = append(options, pollen.FailIfExpired())
-	}
 	ctx, cancel := withDisconnectCheck(r.Context())
 	defer cancel()
-	saved, err := start(ctx, options...).Saved()
+	saved, err := start(ctx, append(options, ifExpired...)...).Saved()
 	if err == nil && stage == "stored" {
 		w.Header().Set("Pollen-Saved-In-Ms", "0")
 	}
 	return saved, err
+}
+
+func parseIfExpired(r *http.Request) ([]pollen.WriteOption, error) {
+	choice, err := parseChoice(r, "if_expired", "succeed", "fail")
+	if choice != "fail" {
+		return nil, err
+	}
+	return []pollen.WriteOption{pollen.FailIfExpired()}, nil
 }
 
 // writeRecord answers a request in which start writes a named record.

@@ -136,26 +136,41 @@ func (r *run) lockName(c *client, name string) {
 	c.Node.Client.Write([]*record.Record{signed}, lookup.WriteOptions{}, func(err error) { check(signed, err) })
 }
 
-func (r *run) getInAccount(c *client, name string, onDone func(error)) {
-	revoked, saved, key := maps.Clone(r.account.revoked), r.account.saved[name], record.DeriveKey(r.account.id, name)
-	startedAt := r.network.WallTime()
-	c.Node.Client.Get(key, lookup.GetOptions{IsInAccount: r.random.IntN(2) == 0}, func(result lookup.GetResult) {
+// checkAccountRead returns the check of a read that begins now.
+func (r *run) checkAccountRead() func(name string, result lookup.GetResult) {
+	revoked, saved, startedAt := maps.Clone(r.account.revoked), maps.Clone(r.account.saved), r.network.WallTime()
+	return func(name string, result lookup.GetResult) {
+		key := record.DeriveKey(r.account.id, name)
 		switch {
 		case errors.Is(result.Err, lookup.ErrSignerRevoked):
 			r.countSuccess("signer_revoked", nil)
 		case result.Err != nil:
-		case r.checkResult(key, result, startedAt).Compare(saved) < 0:
-			r.reportKeyViolation(key, "stale read: name %s of the account is below sequence %d", name, saved.Sequence)
+		case r.checkResult(key, result, startedAt).Compare(saved[name]) < 0:
+			r.reportKeyViolation(key, "stale read: name %s of the account is below sequence %d", name, saved[name].Sequence)
 		case result.Record != nil && revoked[result.Record.Certificate.Device]:
 			r.reportKeyViolation(key, "revoked device: a read has returned its sequence %d", result.Record.Sequence)
 		}
+	}
+}
+
+func (r *run) getInAccount(c *client, name string, onDone func(error)) {
+	check := r.checkAccountRead()
+	c.Node.Client.Get(record.DeriveKey(r.account.id, name), lookup.GetOptions{IsInAccount: r.random.IntN(2) == 0}, func(result lookup.GetResult) {
+		check(name, result)
 		onDone(result.Err)
 	})
 }
 
 func (r *run) listAccount(c *client, key keyspace.Key, onDone func(error)) {
-	expected := slices.Sorted(maps.Keys(r.account.saved))
-	r.getAccounts(c).ListNames(r.account.id, 0, func(names []string, err error) {
+	expected, check := slices.Sorted(maps.Keys(r.account.saved)), r.checkAccountRead()
+	r.getAccounts(c).ListNames(r.account.id, 0, func(listed []account.Name, err error) {
+		var names []string
+		for _, name := range listed {
+			names = append(names, name.Name)
+			if name.Result != nil {
+				check(name.Name, *name.Result)
+			}
+		}
 		if err == nil && slices.ContainsFunc(expected, func(name string) bool { return !slices.Contains(names, name) }) {
 			r.reportKeyViolation(key, "omitted entry: the account lists %q, expected %q", names, expected)
 		}
