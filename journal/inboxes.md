@@ -55,6 +55,19 @@ With one open generation, each rotation would fail every running append, whose r
 and has missed the copy, and the client drops the entry. A floor that the client learns during a listing now counts only with votes that show it. An export merges a live group in the same way, so it now merges such an inbox again.
 Rereading the code found a second fault before it ran: a rotation must write again the copies that another device has carried, since they may not be saved. Both are mutants of the model.
 
+### A successful append was listed twice
+
+The promise check on 130 real peers found 15 values under two ids. A sender whose generation was already retired signed a new envelope, because nobody could have listed the first, unless the owner had rotated during the append.
+I had documented that as a rare exception. It is common: most senders hold an old control record, and several devices rotate.
+
+| Option | Verdict |
+|---|---|
+| Repeat the same id in a current generation | Needs three rotations during one append to revive an entry. Rarer, but the model has that counterexample |
+| Acknowledge further ahead | Tolerates more rotations, and keeps as many more acknowledgements. No distance suffices for a sender that was idle |
+| **No second envelope; read the control record unless that was done within 8 s** | Built. An append that still meets a retired generation has an unknown outcome |
+
+The price is a second round trip for an occasional sender, which misses the aim of one. A busy one refreshes the record beside its appends.
+
 ## Spam
 
 Members check the work in writes, but not in transfers. The limits can change, so no stateless rule exists, and colluders can pay 18 bits anyway. A ticket is a key that the owner certifies, not a bearer token, because entries are public.

@@ -6,14 +6,22 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/wire"
 )
 
-// workSliceSize is the number of hashes, about 2 ms, between two returns to the event loop.
-const workSliceSize = 1 << 14
+const (
+	// workSliceSize is the number of hashes, about 2 ms, between two returns to the event loop.
+	workSliceSize = 1 << 14
+	// maxControlAge is how long appends use a control record after its read. One that is three rotations old fails them.
+	maxControlAge = 8 * time.Second
+	// maxRecentControls limits the inboxes for which a client remembers the time of that read.
+	maxRecentControls = 1024
+)
 
 // Append describes one new entry.
 type Append struct {
@@ -32,30 +40,36 @@ type Append struct {
 type appender struct {
 	*operation
 
-	options   Append
-	onDone    func(record.ItemID, error)
-	startedAt time.Duration
-	envelope  *record.Envelope
+	options  Append
+	onDone   func(record.ItemID, error)
+	envelope *record.Envelope
 	// firstGeneration is that of the first attempt with envelope.
 	firstGeneration uint64
 	// refusal is the error of the latest attempt, or nil.
 	refusal error
 }
 
-// Append saves an entry, and passes its ID to onDone. It takes one round trip if the client knows a recent control record.
+// Append saves an entry, and passes its ID to onDone. It takes one round trip if the client has read the control record within maxControlAge.
 func (c *Client) Append(options Append, onDone func(record.ItemID, error)) env.Cancel {
 	a := &appender{operation: c.newOperation(options.Owner, options.Name, options.Timeout), options: options, onDone: onDone}
-	a.startedAt = c.Env.Now()
+	if c.controlReadAt == nil {
+		c.controlReadAt = lru.New[keyspace.Key, time.Duration](maxRecentControls)
+	}
 	a.cancelStep = c.Env.After(0, func() {
 		err := record.ValidateName(options.Name)
 		if len(options.Value) > record.MaxEntrySize {
 			err = fmt.Errorf("%w: entry is %d bytes, limit is %d", record.ErrValueTooLarge, len(options.Value), record.MaxEntrySize)
 		}
+		readAt, _ := c.controlReadAt.Get(a.getKey())
 		switch control := c.Lookup.GetCached(a.getKey()); {
 		case err != nil:
 			a.fail(err)
-		case control == nil:
+		case control == nil || !env.IsRecent(readAt, c.Env.Now(), maxControlAge):
 			a.readControl(nil)
+		case !env.IsRecent(readAt, c.Env.Now(), maxControlAge/2):
+			// The next append then needs no read either.
+			a.refreshControl(func(lookup.GetResult) {})
+			a.attempt(control)
 		default:
 			a.attempt(control)
 		}
@@ -70,9 +84,19 @@ func (a *appender) fail(err error) {
 	a.onDone(record.ItemID{}, err)
 }
 
+func (a *appender) refreshControl(onDone func(lookup.GetResult)) env.Cancel {
+	startedAt := a.Env.Now()
+	return a.Lookup.Get(a.getKey(), lookup.GetOptions{Timeout: a.getRemainingTime()}, func(result lookup.GetResult) {
+		if result.Err == nil {
+			a.controlReadAt.Add(a.getKey(), startedAt)
+		}
+		onDone(result)
+	})
+}
+
 // readControl starts an attempt with a newer control record than refused, which may be nil.
 func (a *appender) readControl(refused *record.Record) {
-	a.cancelStep = a.Lookup.Get(a.getKey(), lookup.GetOptions{Timeout: a.getRemainingTime()}, func(result lookup.GetResult) {
+	a.cancelStep = a.refreshControl(func(result lookup.GetResult) {
 		switch {
 		case result.Err != nil:
 			a.fail(result.Err)
@@ -87,21 +111,21 @@ func (a *appender) readControl(refused *record.Record) {
 	})
 }
 
-// attempt chooses the generation and the ID. The owner may have listed and acknowledged a refused attempt, and that
-// acknowledgement outranks only the next generation too. Later ones need a new ID, and so could deliver the value twice.
+// attempt chooses the generation. The owner may have listed and acknowledged a refused attempt, and that acknowledgement
+// outranks only the next generation too. A later one could revive the entry, and a new ID could deliver its value twice.
 func (a *appender) attempt(control *record.Record) {
 	floor := getGeneration(control)
 	generation := floor + record.OpenGenerationCount
 	switch {
-	case a.envelope != nil && floor <= a.firstGeneration:
-		generation = min(generation, a.firstGeneration+1)
-	case a.envelope != nil && a.Env.Now()-a.startedAt >= minRotationInterval:
-		a.fail(fmt.Errorf("%w: the owner has retired the generation of the entry during the append", lookup.ErrUnavailable))
-		return
-	default:
+	case a.envelope == nil:
 		options := a.options
 		a.envelope = record.SignEnvelope(a.NetworkID, a.getKey(), options.Sender, options.Ticket, a.Env.Random().Uint64(), options.Value)
 		a.firstGeneration = generation
+	case floor <= a.firstGeneration:
+		generation = min(generation, a.firstGeneration+1)
+	default:
+		a.fail(fmt.Errorf("%w: the owner has retired the generation of the entry during the append", lookup.ErrUnavailable))
+		return
 	}
 	a.solveWork(control, record.BuildInboxSequence(generation, record.StateAppended))
 }

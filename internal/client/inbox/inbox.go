@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
@@ -28,6 +29,8 @@ type Client struct {
 	NetworkID [32]byte
 	// rotating holds the control keys of the inboxes whose rotation is running.
 	rotating map[keyspace.Key]bool
+	// controlReadAt holds when the latest read of each control key by an append has begun.
+	controlReadAt *lru.Cache[keyspace.Key, time.Duration]
 }
 
 // Entry is an unacknowledged entry.
