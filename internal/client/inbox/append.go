@@ -19,6 +19,8 @@ const (
 	workSliceSize = 1 << 14
 	// maxControlAge is how long appends use a control record after its read. One that is three rotations old fails them.
 	maxControlAge = 8 * time.Second
+	// From controlRefreshAge on, an append reads it again beside its write.
+	controlRefreshAge = 2 * time.Second
 	// maxRecentControls limits the inboxes for which a client remembers the time of that read.
 	maxRecentControls = 1024
 )
@@ -66,7 +68,7 @@ func (c *Client) Append(options Append, onDone func(record.ItemID, error)) env.C
 			a.fail(err)
 		case control == nil || !env.IsRecent(readAt, c.Env.Now(), maxControlAge):
 			a.readControl(nil)
-		case !env.IsRecent(readAt, c.Env.Now(), maxControlAge/2):
+		case !env.IsRecent(readAt, c.Env.Now(), controlRefreshAge):
 			// The next append then needs no read either.
 			a.refreshControl(func(lookup.GetResult) {})
 			a.attempt(control)
