@@ -161,15 +161,17 @@ type RecordBatchRequest struct {
 	MinSequences []uint64
 	// Bulk asks for a BulkRecordBatch instead of a RecordBatch.
 	Bulk bool
-	// Yields gives the reply a small share of the upload.
-	Yields bool
+	// IsBackground gives the reply a small share of the upload.
+	IsBackground bool
+	// IsOptional allows Busy as the reply, because the sender has enough other suppliers.
+	IsOptional bool
 }
 
 // Code implements wire.Value.
 func (m *RecordBatchRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Keys, MaxBulkKeyCount)
 	wire.SliceFunc(c, &m.MinSequences, MaxBulkKeyCount, wire.Uint[uint64])
-	c.Flags(&m.Bulk, &m.Yields)
+	c.Flags(&m.Bulk, &m.IsBackground, &m.IsOptional)
 	c.Require(m.Bulk || len(m.Keys) <= MaxKeyCount, "too many keys")
 }
 

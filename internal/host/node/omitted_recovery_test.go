@@ -14,7 +14,7 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// One of the four ready members crashes as the first plan with omissions is requested. The other three promise to it, and
+// One of the four ready members crashes as soon as all have signed the first plan with omissions. The other three promise to it, and
 // so are no longer sources for the unready newcomers.
 func TestKnownBugPlanWithOmissionsWaitsForAReadyMajority(t *testing.T) {
 	slowtest.Skip(t)
@@ -25,7 +25,7 @@ func TestKnownBugPlanWithOmissionsWaitsForAReadyMajority(t *testing.T) {
 	n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] || isCutOff[to] })
 	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		if request, isRequest := m.(*message.OrderRequest); isRequest {
-			hasOmissions = hasOmissions || len(request.Predecessors) < int(request.Config.Generation)
+			hasOmissions = hasOmissions || len(request.Predecessors) < int(request.Config.Generation) && request.HasMajority()
 			for _, member := range request.Config.Members {
 				isCutOff[member.Address] = !isSurvivor[member.Address]
 			}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -141,4 +142,33 @@ func TestLateMemberOfAnOrdinaryHandoffVotesPartially(t *testing.T) {
 	require.True(t, slices.ContainsFunc(spares, (*testPeer).VotesPartially))
 	n.WaitUntilHealthy(5 * time.Minute)
 	n.RequireAllSaved()
+}
+
+func TestNewcomersCopyInTheBackgroundOnlyWhileTheirGroupHasSlack(t *testing.T) {
+	slowtest.Skip(t)
+	for crashCount, isExpected := range map[int]bool{3: true, 5: false} {
+		t.Run(fmt.Sprint(crashCount, " newcomers"), func(t *testing.T) {
+			n := startNetwork(t, 32, 16, 0, cluster.DisableResizes, cluster.DisableRotation)
+			config := n.WaitUntilHealthy(time.Second)[0]
+			members, spares := n.ListMembers(config), n.ListSparePeers(config)
+			n.StoreRecords(members, 300, 100)
+			n.RunFor(time.Minute)
+			var backgroundFlags []bool
+			n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+				request, isFetch := m.(*message.RecordBatchRequest)
+				switch {
+				case !isFetch || !request.Bulk:
+				case peer.VotesPartially():
+					backgroundFlags = append(backgroundFlags, request.IsBackground)
+				case slices.Contains(spares, peer):
+					return 30 * time.Second
+				}
+				return 0
+			}
+			cluster.CrashPeers(members[:crashCount])
+			n.RunFor(3 * time.Minute)
+			n.WaitUntilHealthy(time.Minute)
+			require.Equal(t, []bool{isExpected}, slices.Compact(backgroundFlags))
+		})
+	}
 }

@@ -47,7 +47,7 @@ type LearnerOptions struct {
 }
 
 // Learners copies the ranges that the peer expects to hold soon, and keeps the copies current. A copy has a lower priority
-// than lookups. A group that runs out of slack does not wait for it: the peer becomes a member, and finishes it with priority.
+// than lookups. The group waits for it only for a while: the peer then becomes a member, and finishes it as one.
 type Learners struct {
 	options  LearnerOptions
 	learners []*learner
@@ -155,7 +155,7 @@ func (s *Learners) startCopy(l *learner) {
 	getSource := func() (*ring.Config, statesync.Scope) {
 		return l.source.Config, statesync.Scope{Source: l.source.Tag, Successor: l.source.Tag}
 	}
-	l.cancelCopy = transfers.CopyInBackground(l.source.Config.Prefix, getSource, func() {
+	l.cancelCopy = transfers.CopyInBackground(l.source.Config.Prefix, getSource, func() bool { return true }, func() {
 		s.log(l, "learner copied")
 		l.hasCopied = true
 		for slot := range l.inviters.All() {

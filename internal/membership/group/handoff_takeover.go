@@ -29,7 +29,7 @@ func (m *membership) acquireState() {
 		m.startLateTakeover()
 	}
 	if m.state.Has(lifecycle.TookOver) && m.cancelCatchUp == nil {
-		m.cancelCatchUp = m.manager.mergeSources(statesync.Merge{
+		m.cancelCatchUp = m.mergeSources(statesync.Merge{
 			Sources: m.config, BuildScope: m.buildCatchUpScope, Prefix: m.config.Prefix, Threshold: m.config.Quorum(), RefutesKeys: true,
 			OnCompared: func(slot int, difference statesync.Difference) {
 				if difference.SourceState >= statesync.SourceRunning {
@@ -70,7 +70,7 @@ func (m *membership) startTakeover() {
 func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	buildScope := func() statesync.Scope { return statesync.Scope{Source: predecessor.tag, Successor: m.tag} }
 	if m.config.Origin != ring.OriginRecovery {
-		return m.manager.startAfterCopy(predecessor.config.Prefix, predecessor.config, buildScope, func() env.Cancel {
+		return m.startAfterCopy(predecessor.config.Prefix, predecessor.config, buildScope, func() env.Cancel {
 			return m.checkpoints.TakeOver(predecessor.config, m.config, onDone)
 		})
 	}
@@ -90,7 +90,7 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	if merge.Prefix.Covers(predecessor.config.Prefix) {
 		merge.Prefix = predecessor.config.Prefix
 	}
-	return m.manager.mergeSources(merge, onDone)
+	return m.mergeSources(merge, onDone)
 }
 
 // listLateMerges returns the merges of ready members that include an honest one, whose state includes that of the predecessors.
@@ -124,7 +124,7 @@ func (m *membership) isLate() bool {
 // startLateTakeover ends with the first of listLateMerges. Checkpoints are kept only for a while, and in memory.
 // An active configuration has enough ready members even if FaultLimit of them have failed.
 func (m *membership) startLateTakeover() {
-	m.cancelLateTakeover = m.manager.startAfterCopy(m.config.Prefix, m.config, func() statesync.Scope { return buildCopyScope(m.view) }, func() env.Cancel {
+	m.cancelLateTakeover = m.startAfterCopy(m.config.Prefix, m.config, func() statesync.Scope { return buildCopyScope(m.view) }, func() env.Cancel {
 		// A checkpoint costs far less, so it gets time first.
 		var cancels []env.Cancel
 		cancels = append(cancels, overload.StartTimer(m.env, m.transport, m.timing.Grace, overload.Reply, func() {

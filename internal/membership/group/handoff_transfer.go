@@ -31,17 +31,17 @@ func (s *services) runRepair(repairer *statesync.Repairer, v *view, onDifference
 }
 
 // startAfterCopy runs start once the store is nearly current for prefix. It copies from sources if necessary.
-func (g *Manager) startAfterCopy(prefix keyspace.Prefix, sources *ring.Config, buildScope func() statesync.Scope, start func() env.Cancel) env.Cancel {
-	if g.holdsCopy(prefix) {
+func (m *membership) startAfterCopy(prefix keyspace.Prefix, sources *ring.Config, buildScope func() statesync.Scope, start func() env.Cancel) env.Cancel {
+	if m.manager.holdsCopy(prefix) {
 		return start()
 	}
 	var cancel env.Cancel
-	cancel = g.transfers.Copy(prefix, func() (*ring.Config, statesync.Scope) { return sources, buildScope() }, func() { cancel = start() })
+	cancel = m.transfers.CopyInBackground(prefix, func() (*ring.Config, statesync.Scope) { return sources, buildScope() }, m.mayCopyInBackground, func() { cancel = start() })
 	return func() { cancel() }
 }
 
 // mergeSources calls onDone once the store holds every record that merge.Threshold sources held.
-func (g *Manager) mergeSources(merge statesync.Merge, onDone func()) env.Cancel {
-	merge.Grace = g.timing.Grace
-	return g.startAfterCopy(merge.Prefix, merge.Sources, merge.BuildScope, func() env.Cancel { return g.transfers.Merge(merge, onDone) })
+func (m *membership) mergeSources(merge statesync.Merge, onDone func()) env.Cancel {
+	merge.Grace = m.timing.Grace
+	return m.startAfterCopy(merge.Prefix, merge.Sources, merge.BuildScope, func() env.Cancel { return m.transfers.Merge(merge, onDone) })
 }

@@ -3,6 +3,7 @@ package statesync
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/keyspace"
@@ -25,6 +26,13 @@ const (
 	maxNearCount       = 128
 )
 
+// The rate of background copies, in records per second, falls from maxCopyRate at a processor utilization of minPacedUtilization to
+// minCopyRate at maxPacedUtilization. A record takes a small machine a third of a millisecond, so the rate settles without oscillation.
+const (
+	maxCopyRate, minCopyRate                 = 600, 100
+	minPacedUtilization, maxPacedUtilization = 0.3, 0.85
+)
+
 // rangeCopy copies one prefix from many members in parallel.
 type rangeCopy struct {
 	service     *Service
@@ -42,23 +50,20 @@ type copySubscriber struct {
 	buildSource func() (*ring.Config, Scope)
 	// picker is shared by the parts, so that each unusable member costs one timeout.
 	picker *Picker
-	// yields is set by CopyInBackground.
-	yields bool
-	onDone func()
+	// hasSlack is that of CopyInBackground.
+	hasSlack func() bool
+	onDone   func()
 }
 
 // Copy calls onDone once prefix is copied. buildSource names the members to copy from. A copy proves
 // nothing; it keeps a later merge or takeover short. Concurrent copies of one prefix share their work.
 func (s *Service) Copy(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), onDone func()) env.Cancel {
-	return s.subscribeToCopy(prefix, &copySubscriber{buildSource: buildSource, onDone: onDone})
+	return s.CopyInBackground(prefix, buildSource, func() bool { return false }, onDone)
 }
 
-// CopyInBackground is Copy, but leaves the processors and uplinks to lookups, except while a Copy of prefix runs too.
-func (s *Service) CopyInBackground(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), onDone func()) env.Cancel {
-	return s.subscribeToCopy(prefix, &copySubscriber{buildSource: buildSource, yields: true, onDone: onDone})
-}
-
-func (s *Service) subscribeToCopy(prefix keyspace.Prefix, subscriber *copySubscriber) env.Cancel {
+// CopyInBackground is Copy, but leaves the processors and uplinks to lookups while hasSlack holds for all copies of prefix.
+func (s *Service) CopyInBackground(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), hasSlack func() bool, onDone func()) env.Cancel {
+	subscriber := &copySubscriber{buildSource: buildSource, hasSlack: hasSlack, onDone: onDone}
 	c := s.copies[prefix]
 	if c != nil {
 		c.subscribers = append(c.subscribers, subscriber)
@@ -80,8 +85,18 @@ func (s *Service) subscribeToCopy(prefix keyspace.Prefix, subscriber *copySubscr
 	}
 }
 
-func (c *rangeCopy) yieldsToLookups() bool {
-	return !slices.ContainsFunc(c.subscribers, func(subscriber *copySubscriber) bool { return !subscriber.yields })
+func (c *rangeCopy) isBackground() bool {
+	return !slices.ContainsFunc(c.subscribers, func(subscriber *copySubscriber) bool { return !subscriber.hasSlack() })
+}
+
+// paceCopy charges recordCount records to the background copies of the peer, and returns the wait before the next request.
+func (s *Service) paceCopy(recordCount int) time.Duration {
+	spareShare := (maxPacedUtilization - s.Env.GetProcessorUtilization()) / (maxPacedUtilization - minPacedUtilization)
+	if spareShare < 1 {
+		rate := minCopyRate + max(spareShare, 0)*(maxCopyRate-minCopyRate)
+		s.copyBudget.Charge(s.Env.Now(), time.Duration(float64(recordCount)/rate*float64(time.Second)))
+	}
+	return s.copyBudget.GetBacklog(s.Env.Now())
 }
 
 func (c *rangeCopy) stopParts() {
@@ -188,7 +203,8 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 }
 
 func (c *rangeCopy) finishPart() {
-	if c.remainingCount--; c.remainingCount > 0 {
+	c.remainingCount--
+	if c.remainingCount > 0 {
 		return
 	}
 	if c.passCount < copyPassCount {

@@ -17,8 +17,13 @@ import (
 )
 
 func runCopy(g *syncgroup.Group, learner *syncgroup.Peer, sources peers) time.Duration {
+	return runCopyWithSlack(g, learner, sources, false)
+}
+
+func runCopyWithSlack(g *syncgroup.Group, learner *syncgroup.Peer, sources peers, hasSlack bool) time.Duration {
 	config, isDone := syncgroup.BuildConfig(sources...), false
-	learner.Copy(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
+	buildSource := func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }
+	learner.CopyInBackground(wholeRing, buildSource, func() bool { return hasSlack }, func() { isDone = true })
 	return g.WaitUntil(func() bool { return isDone })
 }
 
@@ -102,16 +107,16 @@ func TestCopySparesTheMonitorsOfMembersBehindNAT(t *testing.T) {
 	require.Less(t, countSuppliedRecords(sources[:ring.MaxMonitors]), len(records)/10)
 }
 
-// measureCopyOnBusyCore returns the duration of a copy to a learner whose core has a load of busyShare besides.
-func measureCopyOnBusyCore(t *testing.T, busyShare float64, isBackground bool) time.Duration {
+// shareBusyCore moves group to a core that has a load of busyShare besides, and lets them measure that.
+func shareBusyCore(g *syncgroup.Group, busyShare float64, group ...*syncgroup.Peer) {
 	const period = 10 * time.Millisecond
-	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 100)
-	sources, learner := g.AddPeers(16, records...), g.AddPeer()
 	core, neighbour := g.AddCore(), g.AddHost("neighbour", virtual.MakeAddress(100))
 	core.SetCosts(virtual.Costs{Send: time.Duration(busyShare * float64(period))})
-	learner.Env.(*virtual.Host).SetCore(core)
 	neighbour.SetCore(core)
-	learner.Env.GetProcessorUtilization()
+	for _, p := range group {
+		p.Env.(*virtual.Host).SetCore(core)
+		p.Env.GetProcessorUtilization()
+	}
 	var chargeCore func()
 	chargeCore = func() {
 		neighbour.After(period, chargeCore)
@@ -119,12 +124,14 @@ func measureCopyOnBusyCore(t *testing.T, busyShare float64, isBackground bool) t
 	}
 	chargeCore()
 	g.RunFor(10 * time.Second)
-	config, isDone, startCopy := syncgroup.BuildConfig(sources...), false, learner.Copy
-	if isBackground {
-		startCopy = learner.CopyInBackground
-	}
-	startCopy(wholeRing, func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }, func() { isDone = true })
-	duration := g.WaitUntil(func() bool { return isDone })
+}
+
+// measureCopyOnBusyCore returns the duration of a copy to a learner whose core has a load of busyShare besides.
+func measureCopyOnBusyCore(t *testing.T, busyShare float64, isBackground bool) time.Duration {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 100)
+	sources, learner := g.AddPeers(16, records...), g.AddPeer()
+	shareBusyCore(g, busyShare, learner)
+	duration := runCopyWithSlack(g, learner, sources, isBackground)
 	learner.RequireHolds(records...)
 	return duration
 }
@@ -134,6 +141,22 @@ func TestOnlyABackgroundCopyYieldsToABusyProcessor(t *testing.T) {
 	require.Less(t, measureCopyOnBusyCore(t, 0.1, true), 5*time.Second)
 	require.Less(t, measureCopyOnBusyCore(t, 0.9, false), 5*time.Second)
 	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.9, true).Seconds(), 5, "seconds at the lowest rate")
+}
+
+func TestBusySuppliersLeaveABackgroundCopyToTheOthersUpToAThirdOfThem(t *testing.T) {
+	slowtest.Skip(t)
+	records := syncgroup.SignRecords(t, 6000, 1, 100)
+	measureShareOfBusy := func(busyCount int, hasSlack bool) float64 {
+		g := syncgroup.New(t, 1)
+		sources, learner := g.AddPeers(18, records...), g.AddPeer()
+		shareBusyCore(g, 0.95, sources[:busyCount]...)
+		runCopyWithSlack(g, learner, sources, hasSlack)
+		learner.RequireHolds(records...)
+		return float64(countSuppliedRecords(sources[:busyCount])) / float64(len(records))
+	}
+	require.Zero(t, measureShareOfBusy(4, true))
+	require.Greater(t, measureShareOfBusy(4, false), 0.1, "an urgent copy")
+	require.Greater(t, measureShareOfBusy(16, true), 0.7, "the two members that claim to be idle supply about two twelfths")
 }
 
 func TestNearlyCurrentStoreWaitsForNoSilentMember(t *testing.T) {

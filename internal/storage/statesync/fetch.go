@@ -17,8 +17,8 @@ import (
 const (
 	// urgentWorkerCount is the number of concurrent requests of a fetch that does not use bulk calls.
 	urgentWorkerCount = 4
-	// relayedKeyCount is the size of a bulk request to a member without a direct path.
-	relayedKeyCount = 2
+	// relayedKeyCount is the size of a bulk request to a member without a direct path. Its reply is just long enough to start a hole punch.
+	relayedKeyCount = 8
 	// maxUnconfirmedCount is the number of records that other members may lack before a lister counts as faulty.
 	maxUnconfirmedCount = 128
 	// attemptsPerBackoff is the number of members that a worker asks in vain before each backoff.
@@ -83,7 +83,8 @@ func (s *Service) fetchConfirmed(entries []Entry, picker *Picker, listers ring.S
 			if err != nil && picker.resetCount == resetCount {
 				return true, nil
 			}
-			if unconfirmedCount += missingCount; unconfirmedCount > maxUnconfirmedCount {
+			unconfirmedCount += missingCount
+			if unconfirmedCount > maxUnconfirmedCount {
 				err = ErrNotSupplied
 			}
 			return false, err
@@ -140,57 +141,66 @@ func (f *fetch) takeBatch(keyCount int) (batch []Entry) {
 
 // requestBatch reports whether there was something to request.
 func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
-	resume, isBulk := func() { f.resumeWorker(worker, missCount) }, f.owner != nil
-	yields := isBulk && f.owner.yieldsToLookups()
-	if len(f.queue) > 0 && yields && f.service.throttle.getWait() > 0 {
-		f.workers[worker] = f.service.throttle.startTimer(resume)
-		return true
-	}
 	if len(f.queue) > 0 && f.picker.window.isFull() {
-		f.workers[worker] = f.service.StartRetryTimer(1, resume)
+		f.workers[worker] = f.picker.window.await(func() { f.resumeWorker(worker, missCount) })
 		return true
 	}
 	batch := f.takeBatch(1)
 	if len(batch) == 0 {
 		return false
 	}
-	slot := f.chooseSlot(missCount)
-	if isBulk && !f.picker.hasDirectPath(slot) && f.picker.Config.Reachable().Count() >= minDirectCount {
+	s, picker, slot := f.service, f.picker, f.chooseSlot(missCount)
+	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: f.owner != nil}
+	if options.Bulk && !picker.hasDirectPath(slot) && picker.Config.Reachable().Count() >= minDirectCount {
 		keyCount = relayedKeyCount
-	} else if isBulk && f.picker.fast.Has(slot) {
+	} else if options.Bulk && picker.window.growth > 0 {
 		keyCount = message.MaxBulkKeyCount
 	}
 	batch = append(batch, f.takeBatch(keyCount-1)...)
-	request := buildBatchRequest(batch)
-	request.Bulk, request.Yields = isBulk, yields
-	if yields {
-		f.service.throttle.chargeRecords(len(batch))
-	}
-	sentAt := f.service.Env.Now()
-	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: isBulk}
-	f.workers[worker] = f.picker.window.call(f.service, f.picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
-		f.picker.rateSpeed(slot, err == nil && f.service.Env.Now()-sentAt < minTimeout/4)
-		answeredCount := len(batch)
+	request, sentAt := buildBatchRequest(batch), s.Env.Now()
+	request.Bulk, request.IsBackground = options.Bulk, options.Bulk && f.owner.isBackground()
+	request.IsOptional = request.IsBackground && picker.maySpareMore()
+	f.workers[worker] = picker.window.call(s, picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
+		if _, isBusy := reply.(*message.Busy); isBusy && request.IsOptional {
+			picker.spare(slot)
+			f.queue = append(batch, f.queue...)
+			f.resumeWorker(worker, missCount)
+			return
+		}
 		if err == nil {
-			answeredCount, err = f.storeBatch(batch, slot, reply)
+			picker.addBatchDuration(slot, s.Env.Now()-sentAt)
 		}
-		if err != nil {
-			f.picker.MarkFailed(slot)
-		} else {
-			f.picker.markResponsive(slot)
-		}
-		f.queue = append(f.queue, batch[answeredCount:]...)
-		missing := ListNewer(batch[:answeredCount], f.service.Store)
-		if len(missing) < answeredCount {
+		missing, err := f.handleReply(batch, slot, reply, err)
+		if len(missing) < len(batch) {
 			// The records are spreading, so the next request needs no backoff.
 			missCount %= attemptsPerBackoff
-			if !f.isRepair && f.service.OnTransfer != nil {
-				f.service.OnTransfer(batch[0].Key)
-			}
 		}
-		f.handleResult(worker, missCount, missing, err)
+		if request.IsBackground {
+			f.workers[worker] = s.Env.After(s.paceCopy(len(batch)-len(missing)), func() { f.handleResult(worker, missCount, missing, err) })
+		} else {
+			f.handleResult(worker, missCount, missing, err)
+		}
 	})
 	return true
+}
+
+// handleReply stores the records of the reply of slot, and returns the entries of batch that it has omitted.
+func (f *fetch) handleReply(batch []Entry, slot int, reply message.Message, err error) (missing []Entry, _ error) {
+	answeredCount := len(batch)
+	if err == nil {
+		answeredCount, err = f.storeBatch(batch, slot, reply)
+	}
+	if err != nil {
+		f.picker.MarkFailed(slot)
+	} else {
+		f.picker.markResponsive(slot)
+	}
+	f.queue = append(f.queue, batch[answeredCount:]...)
+	missing = ListNewer(batch[:answeredCount], f.service.Store)
+	if len(missing) < answeredCount && !f.isRepair && f.service.OnTransfer != nil {
+		f.service.OnTransfer(batch[0].Key)
+	}
+	return missing, err
 }
 
 // buildBatchRequest omits the sequences if any version of each key is useful, as in a copy.
@@ -198,7 +208,8 @@ func buildBatchRequest(entries []Entry) *message.RecordBatchRequest {
 	request := new(message.RecordBatchRequest)
 	needsSequences := slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version.Sequence > 1 })
 	for _, entry := range entries {
-		if request.Keys = append(request.Keys, entry.Key); needsSequences {
+		request.Keys = append(request.Keys, entry.Key)
+		if needsSequences {
 			request.MinSequences = append(request.MinSequences, entry.Version.Sequence)
 		}
 	}

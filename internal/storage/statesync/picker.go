@@ -14,6 +14,8 @@ const (
 	minDirectCount = 8
 	// maxSilence is the time since its latest datagram within which a member is probably alive.
 	maxSilence = 10 * time.Second
+	// slowBatchFactor is the multiple of the usual duration of a batch from which its supplier is spared.
+	slowBatchFactor = 3
 )
 
 // Picker chooses random members of one configuration, and avoids those that have failed.
@@ -25,10 +27,11 @@ type Picker struct {
 	resetCount int
 	// responsive are the members that have given a valid reply.
 	responsive ring.Slots
-	// fast are the members whose latest reply came so soon that they get requests of twice the size.
-	// slow are those whose latest batch came later or not at all. Their uplinks are needed for lookups.
-	fast, slow ring.Slots
-	window     window
+	// spared are the members that were slow or busy. Faulty members claim to be neither, so it holds at most a third of all.
+	spared ring.Slots
+	// usualDuration is a moving average of the durations of batches.
+	usualDuration time.Duration
+	window        window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
 	// sparesMonitors prefers the other members. If most are behind NAT, the monitors carry all their traffic.
@@ -56,20 +59,23 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 	if 4*(usable&p.failed).Count() > 3*usable.Count() {
 		p.failed, p.resetCount = 0, p.resetCount+1
 	}
-	// After a storm, the members that have just sent an invitation or a reply are the live ones.
 	usable &^= p.failed
+	// After a storm, the members that have just sent an invitation or a reply are the live ones.
 	for _, preferred := range [...]ring.Slots{p.responsive, heard} {
 		if (p.failed != 0 || p.resetCount > 0) && (usable&preferred).Count() > p.Config.FaultLimit() {
 			usable &= preferred
 		}
 	}
-	if spare := usable &^ p.Config.Monitors(); p.sparesMonitors && (spare&direct).Count() >= minDirectCount/2 {
-		usable = spare & (direct | p.untried)
-	} else if (usable & direct).Count() >= minDirectCount {
-		usable &= direct | p.untried
+	untried := usable & p.untried &^ direct
+	prefer := func(preferred ring.Slots, minCount int) {
+		if (usable & preferred).Count() >= minCount {
+			usable = usable&preferred | untried
+		}
 	}
-	if (usable & p.fast).Count() >= minDirectCount/2 {
-		usable &^= p.slow
+	prefer(direct, minDirectCount)
+	prefer(direct&^p.spared, minDirectCount/2)
+	if p.sparesMonitors {
+		prefer(direct&^p.Config.Monitors(), minDirectCount/2)
 	}
 	slot := slices.Collect(usable.All())[p.service.Env.Random().IntN(usable.Count())]
 	p.untried = p.untried.Without(slot)
@@ -83,11 +89,21 @@ func (p *Picker) MarkFailed(slot int) {
 
 func (p *Picker) markResponsive(slot int) { p.responsive = p.responsive.With(slot) }
 
-func (p *Picker) rateSpeed(slot int, isFast bool) {
-	p.fast, p.slow = p.fast.Without(slot), p.slow.With(slot)
-	if isFast {
-		p.fast, p.slow = p.fast.With(slot), p.slow.Without(slot)
+func (p *Picker) maySpareMore() bool { return p.spared.Count() < p.Config.Size()/3 }
+
+func (p *Picker) spare(slot int) {
+	if p.maySpareMore() {
+		p.spared = p.spared.With(slot)
 	}
+}
+
+// addBatchDuration spares slot if it is much slower than the others, because its uplink is needed for lookups.
+func (p *Picker) addBatchDuration(slot int, duration time.Duration) {
+	p.usualDuration = cmp.Or(p.usualDuration, duration)
+	if duration > slowBatchFactor*p.usualDuration {
+		p.spare(slot)
+	}
+	p.usualDuration += (duration - p.usualDuration) / 16
 }
 
 func (p *Picker) hasDirectPath(slot int) bool {

@@ -93,7 +93,8 @@ type Service struct {
 	published  map[message.CheckpointRoot]*publication
 	copies     map[keyspace.Prefix]*rangeCopy
 	summarizer *Summarizer
-	throttle   throttle
+	// copyBudget paces the background copies.
+	copyBudget ratelimit.Bucket
 	// replyBudgets holds the bucket of replyRate for each source.
 	replyBudgets *lru.Cache[netip.Prefix, ratelimit.Bucket]
 }
@@ -101,7 +102,7 @@ type Service struct {
 // New returns a Service and registers its handlers.
 func New(options Options) *Service {
 	s := &Service{
-		Options: options, Debts: writedebt.NewLedger(options.Env), throttle: throttle{env: options.Env},
+		Options: options, Debts: writedebt.NewLedger(options.Env),
 		published: map[message.CheckpointRoot]*publication{}, copies: map[keyspace.Prefix]*rangeCopy{}, summarizer: NewSummarizer(),
 		replyBudgets: lru.New[netip.Prefix, ratelimit.Bucket](maxSketchBudgets),
 	}

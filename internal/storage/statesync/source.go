@@ -88,7 +88,8 @@ func (s *Service) handleSummaryRequest(request *rpc.Request, m *message.SummaryR
 		return
 	}
 	summary := s.summarizer.Summarize(published.index, m)
-	if summary.SourceState = sourceState; len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix || len(summary.Symbols) > 0 && m.SymbolStart == 0 {
+	summary.SourceState = sourceState
+	if len(summary.Subtrees) > 0 && m.Subtrees[0] == m.Prefix || len(summary.Symbols) > 0 && m.SymbolStart == 0 {
 		summary.Hints = published.hints
 	}
 	s.chargeReply(request, len(message.Encode(summary)))
@@ -165,7 +166,8 @@ func summarizeSubtrees(index store.Index, m *message.SummaryRequest) (subtrees [
 			}
 		}
 		subtrees = append(subtrees, summary)
-		if replySize += len(summary.Entries)*entrySize + len(summary.Children)*len(m.Digest); replySize >= fullReplySize {
+		replySize += len(summary.Entries)*entrySize + len(summary.Children)*len(m.Digest)
+		if replySize >= fullReplySize {
 			break
 		}
 	}
@@ -195,8 +197,12 @@ func (s *Service) handleBatchRequest(request *rpc.Request, m *message.RecordBatc
 	if !s.admitReply(request) {
 		return
 	}
-	if m.Yields {
-		// That only selects the class. A refusal would save little, and a group that waits for its learners loses slack.
+	if m.IsOptional && s.Env.Random().Float64() < env.GetBusyLevel(s.Env) {
+		request.Reply(&message.Busy{})
+		return
+	}
+	if m.IsBackground {
+		// That only selects the class.
 		request.Admit(overload.Work{Class: overload.ClassLearner, IgnoresUplink: true})
 	}
 	var batch message.RecordBatch

@@ -26,9 +26,17 @@ type window struct {
 	// growth is the size above initialWindowSize. Each level doubles the timeout.
 	growth, level            int
 	runningCount, replyCount int
+	// waiters run when a request has ended.
+	waiters []func()
 }
 
 func (w *window) isFull() bool { return w.runningCount >= initialWindowSize+w.growth }
+
+// await runs callback after the next request has ended. Its owner must tolerate that also after a cancellation.
+func (w *window) await(callback func()) env.Cancel {
+	w.waiters = append(w.waiters, callback)
+	return func() {}
+}
 
 func (w *window) resize(delta int) {
 	w.growth = min(max(w.growth+delta, 1-initialWindowSize), maxWindowSize-initialWindowSize)
@@ -39,7 +47,12 @@ func (w *window) call(s *Service, to ring.Contact, m message.Message, options rp
 	level, replyCount, sentAt := w.level, w.replyCount, s.Env.Now()
 	options.Timeout = ratelimit.ComputeBackoff(options.Timeout, maxTimeout, level)
 	w.runningCount++
-	release := sync.OnceFunc(func() { w.runningCount-- })
+	release := sync.OnceFunc(func() {
+		for _, waiter := range w.waiters {
+			s.Env.After(0, waiter)
+		}
+		w.runningCount, w.waiters = w.runningCount-1, nil
+	})
 	cancel := s.Transport.Call(to, m, options, func(reply message.Message, err error) {
 		release()
 		switch duration := s.Env.Now() - sentAt; {

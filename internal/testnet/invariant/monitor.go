@@ -98,9 +98,6 @@ func (m *Monitor) AddPeer(n *node.Node, s *store.Store) {
 	m.peers, m.peersByID[n.Transport.Self()] = append(m.peers, p), p
 }
 
-// GetStore returns the store of a process that is being observed.
-func (m *Monitor) GetStore(id identity.ID) *store.Store { return m.peersByID[id].store }
-
 // RemovePeer stops observing a process that is about to end.
 func (m *Monitor) RemovePeer(id identity.ID) {
 	if p := m.peersByID[id]; p != nil {

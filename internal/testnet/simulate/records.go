@@ -32,7 +32,7 @@ func (b *Backend) seedRecords(loader *process, records []*record.Record, onDone 
 			}
 			pendingCount++
 			p.host.After(0, func() {
-				storeRecords(b.monitor.GetStore(p.peer.ID()), selectOwnRecords(p.peer.Node.Groups.Statuses(), keys, records), func(err error) {
+				storeRecords(p.peer.Node.GetStore(), selectOwnRecords(p.peer.Node.Groups.Statuses(), keys, records), func(err error) {
 					p.lane.post(b.driver, p.lane.Now(), func() { finishPeer(err) })
 				})
 			})
