@@ -207,7 +207,8 @@ func (j *merge) advance() {
 	if j.OnMerged != nil {
 		j.OnMerged(merged)
 	}
-	if (merged & j.running).Count() >= j.countRequiredSources() {
+	// An unlimited merge requires all sources that may answer, so those that are not running could learn nothing further.
+	if (merged&j.running).Count() >= j.countRequiredSources() || j.IsUnlimited && merged.Count() >= j.countRequiredSources() {
 		j.finish()
 		return
 	}
