@@ -139,6 +139,14 @@ func (c *Config) FindSlot(id identity.ID) int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.ID == id })
 }
 
+// ListOtherSlots returns all slots but that of id, if it has one.
+func (c *Config) ListOtherSlots(id identity.ID) Slots {
+	if own := c.FindSlot(id); own >= 0 {
+		return c.AllSlots().Without(own)
+	}
+	return c.AllSlots()
+}
+
 // ListAbsentFrom returns the slots whose members hold no slot in other.
 func (c *Config) ListAbsentFrom(other *Config) (absent Slots) {
 	for slot, member := range c.Members {

@@ -15,7 +15,7 @@
 //	order*       how a group orders that of the range before it         recovery
 //	reset_*      the old and the new members of a reset                 former
 //	gossip*      how statements and configurations spread               gossip
-//	contact_*    relays and changed addresses
+//	contact.go   relays and changed addresses                           contacts
 //	supervisor_* announcements and countersignatures
 //	state.go     what survives a restart                                stored
 //

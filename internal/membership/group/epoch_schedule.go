@@ -8,11 +8,9 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/membership/candidates"
+	"pollen.example/pollen/internal/membership/planner"
 	"pollen.example/pollen/internal/membership/timing"
 )
-
-// initialEpochCount is the number of epochs after genesis in which untested addresses are common.
-const initialEpochCount = 4
 
 // planning is the state from which a member decides that a new configuration is due.
 type planning struct {
@@ -51,7 +49,7 @@ func (m *membership) scheduleEpoch() {
 	}
 	transition := p.ChooseTransition()
 	hasTransition := transition != message.TransitionMembers
-	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.mergeRelease == nil && !m.hasManyMoves(proposal.Moves) && !m.config.IsListExhausted()
+	canWait := proposal.Vacant|m.awaited == 0 && !m.isBusy() && !m.arbiter.HasPendingRequest() && m.mergeRelease == nil && !planner.HasManyMoves(m.config, proposal.Moves) && !m.config.IsListExhausted()
 	if m.followsSlowHandoff() && canWait {
 		return
 	}
@@ -63,7 +61,7 @@ func (m *membership) scheduleEpoch() {
 	}
 	next, now := uncapped.Next, m.env.Now()
 	// A few new addresses need no epoch. Failures were batched before they were reported.
-	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.Chosen) > 0 || m.hasManyMoves(proposal.Moves)
+	isUrgent := next.ListNumber != m.config.ListNumber || next.Size() != m.config.Size() || len(uncapped.Chosen) > 0 || planner.HasManyMoves(m.config, proposal.Moves)
 	// A new epoch makes an order void that came too late.
 	isUrgent = isUrgent || m.ordered != nil
 	if !hasTransition && !isUrgent || m.isProofFull() {

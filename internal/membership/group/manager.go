@@ -65,17 +65,15 @@ type services struct {
 	checkpoints *checkpoint.Service
 	timing      *timing.Intervals
 	detector    *detector.Detector
-	leases      *fence.Leases
+	leases      *fence.Service
 }
 
 // Manager holds all memberships and learners of one peer.
 type Manager struct {
 	services
-	disk          diskMonitor
-	isWithdrawing bool
-	// leaseRequestedAt is the time of the latest WriteLeaseRequest to the supervisor.
-	leaseRequestedAt time.Duration
-	skipsSupervisor  func(index int) bool
+	disk            diskMonitor
+	isWithdrawing   bool
+	skipsSupervisor func(index int) bool
 
 	views            map[message.Tag]*view
 	memberships      []*membership
@@ -109,7 +107,9 @@ func New(options Options) (*Manager, error) {
 		Env: g.env, Transport: g.transport, OnChange: g.scheduleTicks, OnOverdue: g.handleOverdueProbe,
 		Heartbeat: g.timing.Heartbeat, OverdueDelay: g.timing.Overdue, ProbeTimeout: g.timing.Probe,
 	}, options.Mux)
-	g.leases = fence.New(g.env, g.network.Timing.GetWriteLease(), g.timing.Pause)
+	g.leases = fence.NewService(fence.Options{
+		Env: g.env, Transport: g.transport, Network: g.network, Timing: g.timing, ID: g.key.ID(), ListSuspects: g.detector.ListSuspects,
+	}, options.Mux)
 	g.startTransferServices(options)
 	g.learners = g.newLearners()
 	g.retention = retention.New(retention.Options{
@@ -139,7 +139,6 @@ func (g *Manager) registerHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, g.handleFailureNotice)
 	rpc.Handle(mux, g.handleCaughtUp)
 	rpc.Handle(mux, g.handleVoteProbe)
-	rpc.Handle(mux, g.handleWriteLeaseRequest)
 	rpc.Handle(mux, g.handleLoad)
 	rpc.Handle(mux, g.handleOpen)
 }

@@ -10,7 +10,9 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/agreement"
 	"pollen.example/pollen/internal/membership/candidates"
+	"pollen.example/pollen/internal/membership/contacts"
 	"pollen.example/pollen/internal/membership/detector"
+	"pollen.example/pollen/internal/membership/fence"
 	"pollen.example/pollen/internal/membership/gossip"
 	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/membership/recovery"
@@ -30,16 +32,16 @@ type membership struct {
 	handoff
 	lingering
 	resumption
-	leaseRenewal
 	planning
 	recoveryState
-	contactState
 
-	offer     ordererOffer
-	arbiter   *recovery.Arbiter
-	agreement *agreement.Machine
-	channel   *gossip.Channel
-	watcher   *detector.Watcher
+	offer        ordererOffer
+	arbiter      *recovery.Arbiter
+	agreement    *agreement.Machine
+	channel      *gossip.Channel
+	watcher      *detector.Watcher
+	leaseRenewal *fence.Renewal
+	contacts     *contacts.Tracker
 	// published holds the latest claim of each kind that this process has signed.
 	published [ring.ClaimKindCount]*ring.Claim
 	// openSignature is nil until the loader has permitted the loading group to open.
@@ -71,11 +73,17 @@ func (g *Manager) addMembership(v *view) *membership {
 		FindList: m.findList, IsBusy: m.isBusy, ScheduleTick: m.scheduleTick,
 	}
 	m.invitations, m.listFetcher = candidates.NewInvitations(options), candidates.NewFetcher(options)
+	m.leaseRenewal = g.leases.NewRenewal(fence.Member{
+		Config: v.config, Slot: m.slot, State: &m.state, ListPredecessors: func() []*ring.Config { return listConfigs(v.predecessors) },
+	})
+	m.contacts = contacts.NewTracker(contacts.Options{
+		Env: g.env, Transport: g.transport, Network: g.network, Timing: g.timing, Config: v.config, Slot: m.slot,
+	})
 	if v.isActive() {
 		m.state.Add(lifecycle.Activated)
 	}
 	g.memberships = append(g.memberships, m)
-	g.env.After(0, m.renewWriteLease)
+	g.env.After(0, m.leaseRenewal.Renew)
 	m.scheduleTick(timing.FastTick)
 	return m
 }
@@ -142,7 +150,7 @@ func (m *membership) tick() {
 	if m.state.Has(lifecycle.Stopped) {
 		return
 	}
-	m.renewWriteLease()
+	m.leaseRenewal.Renew()
 	if m.proof != nil && !m.isReplaced() {
 		m.runPeriodicChecks()
 	}

@@ -25,8 +25,5 @@ func (s *services) pickSlot(slots ring.Slots) int { return slots.Pick(s.env.Rand
 
 // listOtherSlots returns the slots of config without that of the local peer.
 func (s *services) listOtherSlots(config *ring.Config) ring.Slots {
-	if own := config.FindSlot(s.key.ID()); own >= 0 {
-		return config.AllSlots().Without(own)
-	}
-	return config.AllSlots()
+	return config.ListOtherSlots(s.key.ID())
 }

@@ -44,7 +44,7 @@ type recoveryState struct {
 	// request is the best plan that enough members have signed.
 	request                                                     *ring.RecoveryRequest
 	orderedAt, requestBuiltAt, requestedOrderAt, fetchedOrderAt time.Duration
-	voidCheckedAt, addressesRequestedAt                         time.Duration
+	voidCheckedAt                                               time.Duration
 }
 
 func (g *Manager) registerRecoveryHandlers(mux *rpc.Mux) {

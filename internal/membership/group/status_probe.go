@@ -16,9 +16,9 @@ func (g *Manager) handleVoteProbe(request *rpc.Request, probe *message.VoteProbe
 	reply.UsesOtherSupervisors = supervisorIndex >= 0 && g.skipsSupervisor != nil && g.skipsSupervisor(supervisorIndex)
 	selected, found := g.SelectMembership(probe.Ref.Prefix.FirstKey(), probe.Ref)
 	for _, m := range g.memberships {
-		if supervisorIndex >= 0 && m.isFenced() {
+		if supervisorIndex >= 0 && m.leases.IsFenced(m.config.Prefix) {
 			// The probe itself grants nothing, because it can be of any age.
-			g.requestSupervisorLease(supervisorIndex)
+			g.leases.RequestFromSupervisor(supervisorIndex)
 		}
 		if found && !selected.IsPartial && m.config == selected.Config {
 			reply.CanRead, reply.CanWrite = !errors.Is(g.store.Err(), store.ErrCorrupt), selected.Writable && g.store.Err() == nil && !g.disk.hasFailed

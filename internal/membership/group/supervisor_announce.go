@@ -30,7 +30,7 @@ func (m *membership) contactSupervisor() {
 	}
 	// Members without a relay find each other through the list, so each needs the newest.
 	suspects := m.detector.ListSuspects(m.config)
-	isDisconnected := m.lacksRelays && (list == nil || suspects.Count() > m.config.FaultLimit())
+	isDisconnected := m.contacts.LacksRelays() && (list == nil || suspects.Count() > m.config.FaultLimit())
 	isDue := (isUrgent || list == nil || isOverdue || isDisconnected) && len(m.successors) == 0 && m.tryStartInterval(&m.announcedAt, interval)
 	if isDue && (isDisconnected || m.env.Random().IntN(m.config.Size()) == 0) {
 		m.announce()

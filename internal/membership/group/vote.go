@@ -2,6 +2,7 @@ package group
 
 import (
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/serving/replica"
@@ -13,7 +14,7 @@ func (m *membership) getVotePermission() lifecycle.Permission {
 		AllowsPartialVotes: m.allowsPartialVotes(),
 		IsLoading:          m.config.IsLoading(),
 		IsListExhausted:    m.config.IsListExhausted(),
-		IsFenced:           m.isFenced(),
+		IsFenced:           m.leases.IsFenced(m.config.Prefix),
 		AwaitsQuorum:       m.pausedAt != 0,
 		IsContinuing:       m.isContinuing(),
 	})
@@ -50,4 +51,9 @@ func (m *membership) describeVotes(permission lifecycle.Permission) replica.Memb
 		votes.Joint = m.joint
 	}
 	return votes
+}
+
+// StartLeaseRequest must precede a request to the supervisor that grants a write lease. The result takes the reply.
+func (g *Manager) StartLeaseRequest() (acceptReply func(*message.WriteLeaseReply)) {
+	return g.leases.StartRequest()
 }

@@ -132,7 +132,7 @@ var campaignMutations = []mutation{
 	},
 	{"no_write_fence", permissionPath, []string{"case c.IsFenced || ", "case "}, lostWrite},
 	{
-		"write_lease_from_f_members", "internal/membership/group/vote_leaseround.go",
+		"write_lease_from_f_members", "internal/membership/fence/round.go",
 		[]string{"requiredCount := r.config.FaultLimit() + 1", "requiredCount := r.config.FaultLimit()"}, lostWrite,
 	},
 }
