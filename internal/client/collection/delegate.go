@@ -29,9 +29,10 @@ const (
 	maxDirectReads, maxDirectUpload = 6, 0.6
 	// A direct read that has had maxDirectRounds further rounds asks an entry.
 	maxDirectRounds = 1
-	// A client has fewer entries above each of these utilizations of its processor, and allows them busySlack for theirs.
-	busyUtilization, highUtilization = 0.3, 0.8
-	busySlack                        = 150 * time.Millisecond
+	// A client has fewer entries above each of these utilizations of its processor.
+	busyUtilization, highUtilization = 0.2, 0.8
+	// linkSlack covers the variation of the queue in a congested link.
+	linkSlack = 150 * time.Millisecond
 	// From an ackDelay of congestedAckDelay, a read replaces no entry and has one attempt in each round. The measure lasts for ackDelayLifetime.
 	congestedAckDelay, maxAckDelay, ackDelayLifetime = 300 * time.Millisecond, 2 * time.Second, time.Minute
 	// maxLinkDelay is about the largest buffer of a home router.
@@ -43,8 +44,9 @@ const (
 // delegate is the state with which a read leaves the choice of members to the group.
 type delegate struct {
 	// latest is the newest delegation of the call. With isQueued, the call waits for another one to start.
-	latest   *delegation
-	isQueued bool
+	latest    *delegation
+	isQueued  bool
+	startedAt time.Duration
 	// attemptCount counts the delegations of this round, and totalCount all.
 	attemptCount, totalCount int
 	// referred holds the entries from referrals, and used one ID for each request to an entry.
@@ -54,8 +56,10 @@ type delegate struct {
 	responsive identity.ID
 	// records holds what has arrived before the route, whose era decides whether it is valid.
 	records []earlyRecord
-	// cancelReferrals stops the search for entries, and cancelSearch is set once that for the route has begun.
-	cancelReferrals, cancelSearch env.Cancel
+	// cancelSearch is set once the search for the route has begun.
+	cancelSearch env.Cancel
+	// isRowSuspect says that the call has asked other peers for entries.
+	isRowSuspect bool
 }
 
 type earlyRecord struct {
@@ -96,20 +100,34 @@ func (c *Call) startDelegated() {
 		c.awaitRoute()
 		return
 	}
-	d.cancelReferrals = collector.router.AwaitEntries(c.Key, c.Trace, func(entries []routing.Entry) {
-		d.referred = append(d.referred, entries...)
-		if latest := d.latest; latest != nil && !latest.hasEnded && (c.target == nil || !latest.isAnswered()) && latest.width > 1 {
-			// The first referral may be false, and its entries may answer.
-			latest.addEntries(entries[:min(len(entries), 2)])
-		}
-		c.Advance()
-	})
-	c.AddCleanup(d.cancelReferrals)
+	c.AddCleanup(collector.router.AwaitEntries(c.Key, c.Trace, c.addReferredEntries))
 	c.AddCleanup(collector.env.After(entrySearchDelay, func() {
 		if len(d.referred) == 0 {
 			c.awaitRoute()
 		}
 	}))
+}
+
+func (c *Call) addReferredEntries(entries []routing.Entry) {
+	d := &c.delegate
+	entries = slices.DeleteFunc(entries, func(entry routing.Entry) bool { return slices.Contains(d.used, entry.ID) })
+	d.referred = append(d.referred, entries...)
+	if latest := d.latest; latest != nil && !latest.hasEnded && (c.target == nil || !latest.isAnswered()) && latest.width > 1 {
+		// The first referral may be false, and its entries may answer.
+		latest.addEntries(entries[:min(len(entries), hedgeCount)])
+	}
+	c.Advance()
+}
+
+// suspectEntries runs when no entry has accepted the read. Their row is false, or their route is outdated.
+func (c *Call) suspectEntries() {
+	switch d := &c.delegate; {
+	case c.target != nil || d.isRowSuspect:
+		c.suspectRoute()
+	default:
+		d.isRowSuspect = true
+		c.AddCleanup(c.collector.router.AwaitReferrals(c.Key, c.Trace, c.addReferredEntries))
+	}
 }
 
 // adoptFirstRoute gives a call without a target the route that has become known, and reports whether it has.
@@ -311,10 +329,7 @@ func (c *Collector) hasLinkDelay() bool {
 
 func (c *Collector) estimateSlack() time.Duration {
 	if c.hasLinkDelay() {
-		return max(c.getAckDelay()+busySlack-fanout.ComputeLoadExtension(c.transport), 0)
-	}
-	if c.env.GetProcessorUtilization() > busyUtilization {
-		return max(2*c.getAckDelay(), busySlack)
+		return max(c.getAckDelay()+linkSlack-fanout.ComputeLoadExtension(c.transport), 0)
 	}
 	return 2 * c.getAckDelay()
 }
@@ -340,7 +355,7 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	case collector.env.GetProcessorUtilization() > busyUtilization:
 		return 3
 	}
-	return 4
+	return message.MaxFirstEntries
 }
 
 // chooseEntries returns up to count of the entries that c has used least. A client that is busy in one range spreads
@@ -417,7 +432,9 @@ func (c *Call) listMemberEntries() (entries []routing.Entry) {
 // noteAttempt records that d asks for the votes of c.
 func (c *Call) noteAttempt(d *delegation) {
 	state := &c.delegate
-	if state.totalCount > 0 {
+	if state.totalCount == 0 {
+		state.startedAt = c.collector.env.Now()
+	} else {
 		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", c.CountVotes(), c.round)
 	}
 	state.latest, state.isQueued, state.responsive = d, false, identity.ID{}

@@ -17,14 +17,16 @@ import (
 )
 
 const (
-	// roundTimeout is how long a delegation waits for a result, besides the round trip to its entry and the hold.
-	roundTimeout = 500 * time.Millisecond
-	// assumedHold applies until two entries have named theirs.
-	assumedHold = 250 * time.Millisecond
-	// silenceTimeout replaces both while no entry has answered, because the cause may be a queue.
+	// minResultTime is the shortest time that a delegation allows for the hold and the round, whatever the entries name.
+	minResultTime = 240 * time.Millisecond
+	// minAckTimeout applies beside two other entries. A silent one is more likely to be far away than dead before it.
+	minAckTimeout = 250 * time.Millisecond
+	// silenceTimeout applies while no entry has answered, because the cause may be a queue.
 	silenceTimeout = 1200 * time.Millisecond
-	// maxReplacements limits the entries that a delegation adds for silent ones and former members.
-	maxReplacements = 4
+	// repeatTimeout is how long a delegation waits for further results after one that has not ended it.
+	repeatTimeout = 150 * time.Millisecond
+	// A delegation adds hedgeCount entries when its result is late, and up to maxReplacements for those that fail.
+	hedgeCount, maxReplacements = 2, 4
 	// levelStep is what each further attempt subtracts from the level of a read, so it looks for a short queue first.
 	levelStep = 48
 	// A retry after invalid votes asks for forgerMargin more than it needs, because further members may forge theirs.
@@ -43,20 +45,20 @@ type delegation struct {
 	// width is the number of entries that should work for the read. With leadsItself, each starts a round.
 	width               int
 	leadsItself, isBusy bool
-	// askedAt is when the latest entry was asked.
+	// askedAt is when the first entry that works was asked.
 	askedAt time.Duration
 	// slack is added to each timeout, for queues that the load signal cannot show before a first contact.
 	slack   time.Duration
 	cancels []env.Cancel
 
 	hedger *fanout.Hedger
-	// supplyWait is for the latest requests for the route and the records.
-	resultWait, supplyWait *fanout.Request
-	// verified holds the voters of the best result, in verifiedRef.
-	verified    ring.Slots
-	verifiedRef ring.Ref
+	// Further entries are asked when hedgeWait is overdue, and the delegation ends when resultWait is.
+	hedgeWait, resultWait *fanout.Request
 	// openCallCount is the number of calls that have not ended.
 	openCallCount int
+	// verified holds the authentic voters of all results. With hasRoundEnded, one had so many that a round has taken place.
+	verified      ring.Slots
+	hasRoundEnded bool
 	// hasEnded says that no further result is expected. One that arrives still counts.
 	hasEnded bool
 	onEnded  func()
@@ -65,7 +67,8 @@ type delegation struct {
 // entryExchange is the request to one entry and its replies.
 type entryExchange struct {
 	routing.Entry
-	ackWait *fanout.Request
+	// supplyWait is for the latest request for the route and the records.
+	ackWait, supplyWait *fanout.Request
 	// answeredAt is the time of the first reply, or zero.
 	sentAt, answeredAt time.Duration
 	// ref is the configuration that the entry has named, if isMember is set.
@@ -73,13 +76,10 @@ type entryExchange struct {
 	// unverified is a result whose configuration is not known yet, or nil.
 	unverified                         *message.ReadResult
 	ackCount, resultCount, supplyCount int
-	// hold, roundTime and hasNewer are as in message.ReadAck.
-	hold, roundTime    time.Duration
-	isMember, hasNewer bool
-	// isForged says that a result had more invalid votes than faulty members can cause.
-	hasDelivered, hasInvalidVotes, isForged bool
-	// hasWithheld says that the entry has not supplied the route in time.
-	hasWithheld bool
+	// resultTime and hasNewer are as in message.ReadAck.
+	resultTime                                        time.Duration
+	isMember, hasNewer                                bool
+	hasDelivered, hasInvalidVotes, isAskedAfterResult bool
 	// isClosed says that the entry will send no further result, and isRefused that overload is the reason.
 	isClosed, isRefused, isDisclosed bool
 }
@@ -94,10 +94,10 @@ func (c *Collector) startDelegation(calls []*Call, isBusy bool, onEnded func()) 
 	d.hedger = fanout.NewHedger(c.env, c.transport, d.advance)
 	d.slack = c.estimateSlack()
 	d.buildRequest()
-	// An entry that has answered, but not delivered, may have chosen a faulty leader. A busy group cannot afford further rounds.
+	// The entries cannot verify a result, so they may go on choosing the leader whose result was of no use.
 	first, previous := calls[0], calls[0].delegate.latest
-	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.isAnswered() && previous.countRefusals() == 0 &&
-		(previous.estimateHold() == 0 || previous.hasForgedLeader())
+	d.leadsItself = d.request.VoteCount > 0 || previous != nil && previous.countRefusals() == 0 &&
+		slices.ContainsFunc(previous.entries, func(e *entryExchange) bool { return e.resultCount > 0 })
 	d.width = first.countEntries(isBusy, d.leadsItself)
 	if d.request.VoteCount > maxLostVotes {
 		// So many votes are missing that the members are the likely cause.
@@ -149,22 +149,18 @@ func (d *delegation) buildRequest() {
 
 // addEntries sends the read to further entries. They relay it to the same leader as the others, so they cause no further round.
 func (d *delegation) addEntries(entries []routing.Entry) {
-	c, isAnswered, firstIndex := d.collector, d.isAnswered(), len(d.entries)
-	queueDelay := c.transport.GetQueueDelay()
+	c, firstIndex := d.collector, len(d.entries)
+	sentAt := c.env.Now() + c.transport.GetQueueDelay()
+	if d.width == 1 && !d.isAnswered() {
+		// No other entry would notice that the silent one leads no round.
+		d.request.Entries = nil
+	}
 	for _, entry := range entries {
 		if !slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.ID == entry.ID }) {
-			d.entries = append(d.entries, &entryExchange{Entry: entry, sentAt: c.env.Now() + queueDelay})
-		}
-	}
-	if len(d.entries) == firstIndex && firstIndex > 0 {
-		return
-	}
-	d.request.Entries = nil
-	for index, e := range d.entries {
-		// A silent entry may only be far away, and be leading already.
-		isCandidate := index >= firstIndex || e.isWorking() && !e.hasInvalidVotes && !e.hasWithheld || e.answeredAt == 0 && d.width > 1
-		if isCandidate && !d.leadsItself && len(d.request.Entries) < message.MaxReadEntries {
-			d.request.Entries = append(d.request.Entries, message.ShortenID(e.ID))
+			d.entries = append(d.entries, &entryExchange{Entry: entry, sentAt: sentAt})
+			if !d.leadsItself && len(d.request.Entries) < message.MaxReadEntries {
+				d.request.Entries = append(d.request.Entries, message.ShortenID(entry.ID))
+			}
 		}
 	}
 	for _, e := range d.entries[firstIndex:] {
@@ -172,31 +168,23 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 			call.delegate.used = append(call.delegate.used, e.ID)
 			call.Trace.Emit(tracing.Query, e.ID, "collect a quorum of votes")
 		}
-		timeout, suppliesRoute := d.estimateReplyTime(e), d.isSingleWithoutRoute()
-		if firstIndex > 0 && !isAnswered || suppliesRoute {
-			// The entry may be far away, and a large first reply waits for a challenge.
-			timeout += timeout - queueDelay
+		c.ranker.AddBacklog(e.ID, ring.MaxGroupSize)
+		timeout := d.estimateReplyTime(e)
+		if d.width > 2 {
+			timeout = max(timeout, minAckTimeout)
 		}
 		e.ackWait = d.hedger.Add(timeout)
-		c.ranker.AddBacklog(e.ID, ring.MaxGroupSize)
-		d.askEntry(e, d.width == 1 && d.mayRequestRecords())
-		if suppliesRoute {
-			e.supplyCount, d.supplyWait = 1, d.hedger.Add(timeout)
-			d.requestRoute(e, nil)
-		}
+		d.askEntry(e, d.width == 1 && !d.lacksRoute() && d.mayRequestRecords())
 	}
-	d.askedAt = c.env.Now() + queueDelay
-	d.restartResultWait()
-}
-
-// isSingleWithoutRoute reports whether d is typical of a login: each entry gets one datagram that asks for everything.
-func (d *delegation) isSingleWithoutRoute() bool {
-	return d.width == 1 && d.collector.router.FindRoute(d.request.Keys[0]) == nil
+	if firstIndex == 0 || len(d.entries) > firstIndex && !d.isAnswered() {
+		d.askedAt = sentAt
+		d.restartResultWait()
+	}
 }
 
 func (d *delegation) askEntry(e *entryExchange, needsValues bool) {
 	request := d.request
-	request.NeedsValues, request.Entries = needsValues, d.listCandidates(e)
+	request.NeedsValues, request.DelayMillis = needsValues, message.ToMillis(e.sentAt-d.calls[0].delegate.startedAt+e.RTT)
 	options := rpc.CallOptions{Timeout: exchangeTimeout, Once: true, Stream: true}
 	d.cancels = append(d.cancels, d.collector.transport.Call(e.Contact, &request, options, func(reply message.Message, _ error) {
 		d.handleReply(e, reply)
@@ -205,11 +193,13 @@ func (d *delegation) askEntry(e *entryExchange, needsValues bool) {
 
 // estimateReplyTime returns the time after which an immediate reply of e is overdue.
 func (d *delegation) estimateReplyTime(e *entryExchange) time.Duration {
-	rtt := e.RTT + rpc.TimeoutMargin
+	// The estimate from a location is rough, and a faulty entry can delay its first reply.
+	rtt := e.RTT*3/2 + rpc.TimeoutMargin
 	if e.answeredAt != 0 {
-		// A faulty entry can delay its first reply.
-		rtt = e.answeredAt - e.sentAt
-		rtt = min(rtt, 2*max(d.findFastestReply(), e.RTT))
+		rtt = min(e.answeredAt-e.sentAt, 2*rtt)
+		if e.unverified == nil {
+			rtt = max(rtt, d.findFastestReply())
+		}
 	}
 	return rpc.AddTimeoutMargin(min(rtt, overload.MaxQueueDelay)) + d.collector.transport.GetQueueDelay() + d.slack
 }
@@ -224,51 +214,25 @@ func (d *delegation) findFastestReply() (fastest time.Duration) {
 	return fastest
 }
 
-// restartResultWait bases the timeout on the replies so far. If even the nearest entry is slow, so are the members.
+// restartResultWait bases the timeouts on the replies so far. The hedge is cheap, and follows the lower median of the
+// times that the entries have named. If even the nearest entry is slow, so are the members.
 func (d *delegation) restartResultWait() {
-	c, timeout, rtt := d.collector, silenceTimeout+d.slack, min(d.findFastestReply(), overload.MaxQueueDelay)
-	if rtt != 0 {
-		timeout = max(roundTimeout, rpc.AddTimeoutMargin(d.estimateRoundTime())) + d.estimateHold()*3/2 + d.slack
-	}
-	timeout = rpc.AddTimeoutMargin(rtt) + max(timeout, 3*rtt) + fanout.ComputeLoadExtension(c.transport)
-	if d.resultWait != nil {
-		d.resultWait.End()
-	}
-	d.resultWait = d.hedger.Add(d.askedAt + timeout - c.env.Now())
-}
-
-// estimateRoundTime returns the lower median of the round times that the entries have named.
-func (d *delegation) estimateRoundTime() time.Duration {
 	var times []time.Duration
 	for _, e := range d.entries {
-		if e.roundTime > 0 {
-			times = append(times, e.roundTime)
+		if e.isMember {
+			times = append(times, max(e.resultTime, minResultTime))
 		}
-	}
-	if len(times) == 0 {
-		return 0
 	}
 	slices.Sort(times)
-	return times[(len(times)-1)/2]
-}
-
-// estimateHold returns the upper median of the holds that the entries have named.
-func (d *delegation) estimateHold() time.Duration {
-	if d.leadsItself {
-		// Only a faulty entry would hold such a read.
-		return 0
+	hedgeDelay, timeout := silenceTimeout, silenceTimeout
+	if rtt := min(d.findFastestReply(), overload.MaxQueueDelay); len(times) > 0 {
+		hedgeDelay = max(times[(len(times)-1)/2], rtt+minResultTime)
+		timeout = hedgeDelay + max(times[len(times)/2], 3*rtt) + rtt
 	}
-	var holds []time.Duration
-	for _, e := range d.entries {
-		if e.isMember {
-			holds = append(holds, e.hold)
-		}
-	}
-	if len(holds) < min(d.width, 2) {
-		holds = append(holds, assumedHold)
-	}
-	slices.Sort(holds)
-	return holds[len(holds)/2]
+	d.hedgeWait.End()
+	d.resultWait.End()
+	offset := d.askedAt + d.slack - d.collector.env.Now()
+	d.hedgeWait, d.resultWait = d.hedger.Add(offset+hedgeDelay), d.hedger.Add(offset+timeout)
 }
 
 func (d *delegation) handleReply(e *entryExchange, reply message.Message) {
@@ -277,12 +241,14 @@ func (d *delegation) handleReply(e *entryExchange, reply message.Message) {
 		e.answeredAt = d.collector.env.Now()
 		// The time in the upload queue was an estimate.
 		e.sentAt = min(e.sentAt, e.answeredAt-time.Millisecond)
+		d.extendAckWaits()
 	}
 	switch reply := reply.(type) {
 	case *message.ReadAck:
 		d.handleAck(e, reply)
 	case *message.ReadResult:
-		if e.resultCount++; e.resultCount <= maxResults && !e.isClosed {
+		e.resultCount++
+		if e.resultCount <= maxResults && !e.isClosed {
 			e.unverified, e.ref, e.isMember = reply, reply.Ref, true
 		}
 	case *message.KeyHot:
@@ -299,15 +265,26 @@ func (d *delegation) handleReply(e *entryExchange, reply message.Message) {
 	if e.isClosed || e.isMember {
 		e.ackWait.End()
 	}
-	if isFirst && !d.hasEnded {
+	if isFirst && !d.hasEnded && !d.hasRoundEnded && d.hedgeWait.IsPending() {
 		d.restartResultWait()
 	}
 	d.advance()
 }
 
+// extendAckWaits allows each silent entry the time of the fastest reply, if that shows a queue.
+func (d *delegation) extendAckWaits() {
+	timeout := rpc.AddTimeoutMargin(min(d.findFastestReply(), overload.MaxQueueDelay))
+	for _, e := range d.entries {
+		if remaining := e.sentAt + timeout - d.collector.env.Now(); e.answeredAt == 0 && !e.isClosed && timeout > 2*minAckTimeout && remaining > 0 {
+			e.ackWait = d.hedger.Add(remaining)
+		}
+	}
+}
+
 func (d *delegation) handleAck(e *entryExchange, ack *message.ReadAck) {
 	// Each acknowledgement can cost the verification of its records.
-	if e.ackCount++; e.ackCount > 1+e.supplyCount {
+	e.ackCount++
+	if e.ackCount > 1+e.supplyCount {
 		return
 	}
 	if e.ackCount == 1 {
@@ -321,9 +298,9 @@ func (d *delegation) handleAck(e *entryExchange, ack *message.ReadAck) {
 		return
 	}
 	if !e.isMember {
-		e.ref, e.isMember, e.hold = ack.Ref, true, min(time.Duration(ack.HoldMillis)*time.Millisecond, message.MaxHold)
-		e.roundTime = min(time.Duration(ack.RoundMillis)*time.Millisecond, message.MaxRoundTime)
+		e.ref, e.isMember, e.resultTime = ack.Ref, true, min(message.FromMillis(ack.ResultMillis), message.MaxResultTime)
 	}
+	e.isClosed = e.isClosed || ack.IsStandby
 	e.hasNewer = ack.HasNewer && len(ack.Records) == 0
 	d.addRecords(e, ack)
 }
@@ -362,13 +339,13 @@ func (d *delegation) advance() {
 	for _, call := range d.listOpenCalls() {
 		call.adoptFirstRoute()
 	}
-	if !d.hasEnded && !d.hasRoundEnded() && !d.hasForgedLeader() {
+	if !d.hasEnded && !d.hasRoundEnded && d.resultWait.IsPending() {
 		d.replaceEntries()
 	}
 	if !d.hasEnded && d.isOver() {
 		d.end()
 	}
-	if d.hasEnded && !slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return !e.isClosed && e.isWorking() }) {
+	if d.hasEnded && !d.awaitsResult() {
 		// The entries should learn of a forger before the retry reaches them.
 		d.disclose()
 	}
@@ -377,59 +354,52 @@ func (d *delegation) advance() {
 	}
 }
 
-// replaceEntries keeps width entries working. A refusal shows an overload, which further requests would prolong.
+// replaceEntries keeps width entries working, and more once the result is late. A refusal shows an overload, which
+// further requests would prolong.
 func (d *delegation) replaceEntries() {
-	missingCount, mayBeDistant := d.width, d.width > 2
-	if d.isAnswered() && d.findLowestHold() > 0 {
-		missingCount = min(d.width, message.MaxPooledEntries)
+	calls, missingCount, limit := d.listOpenCalls(), d.width, min(2*d.width, maxReplacements)
+	if !d.hedgeWait.IsPending() && d.isAnswered() {
+		missingCount, limit = missingCount+min(hedgeCount, d.width), limit+hedgeCount
 	}
 	for _, e := range d.entries {
-		switch {
-		case e.hasWithheld && (!d.isHeld() || d.isSingleWithoutRoute()):
-		case e.isWorking() || e.isRefused:
+		if (e.isWorking() || e.isRefused) && (!d.hasWithheldRoute(e) || d.isSupplyPending() && e.unverified == nil) {
 			missingCount--
-		case mayBeDistant && e.answeredAt == 0 && !d.isKnownStranger(e):
-			// One silent entry is more likely to be far away than dead.
-			missingCount, mayBeDistant = missingCount-1, false
 		}
 	}
-	limit := min(maxReplacements, 2*d.width)
 	switch {
-	case d.collector.isCongested():
-		limit = 0
-	case d.leadsItself || d.calls[0].round > 0:
-		limit = 1
-	case missingCount > 0 && d.isSingleWithoutRoute():
-		// A quarter of the entries fail, so single replacements would decide the p99 of a login.
-		missingCount, limit = 2, maxReplacements
-	}
-	missingCount = min(missingCount, d.width+limit-len(d.entries))
-	calls := d.listOpenCalls()
-	if missingCount <= 0 || len(calls) == 0 || d.countRefusals() > 1 || d.leadsItself && d.isAnswered() {
+	case len(calls) == 0 || missingCount <= 0 || d.countRefusals() > 1 || d.leadsItself && d.isAnswered() || d.collector.isCongested():
 		return
+	case d.leadsItself || calls[0].round > 0:
+		limit = 1
+	case d.width > 2 && d.findFastestReply() == 0:
+		// The cause is a queue or a false row.
+		limit = hedgeCount
+	case d.width == 1 && d.lacksRoute():
+		// A quarter of the entries fail, so single replacements would decide the p99 of a login.
+		missingCount, limit = max(missingCount, 2), max(limit, maxReplacements)
 	}
-	mayBeChance := len(d.entries) == 1 && d.isSingleWithoutRoute()
-	if !mayBeChance && !d.isAnswered() && !slices.ContainsFunc(d.entries, (*entryExchange).isWorking) && d.countRefusals() == 0 {
-		calls[0].suspectRoute()
+	if len(d.entries) > 1 && !slices.ContainsFunc(d.entries, (*entryExchange).isWorking) && d.countRefusals() == 0 {
+		calls[0].suspectEntries()
 	}
-	d.addEntries(calls[0].chooseEntries(missingCount, d.isBusy))
+	if len(d.entries) < d.width+limit {
+		d.addEntries(calls[0].chooseEntries(min(missingCount, d.width+limit-len(d.entries)), d.isBusy))
+	}
 }
 
-// isKnownStranger reports whether e is missing from the configuration that the other entries have named.
-func (d *delegation) isKnownStranger(e *entryExchange) bool {
-	route := d.collector.router.FindRoute(d.request.Keys[0])
-	return route != nil && d.isAnswered() && route.Config.FindSlot(e.ID) < 0
+// awaitsResult reports whether a working entry has yet to deliver.
+func (d *delegation) awaitsResult() bool {
+	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool {
+		return !e.isClosed && e.isWorking() && (e.resultCount == 0 || e.unverified != nil || d.width > 1)
+	})
 }
 
 // isOver reports whether to expect no further result.
 func (d *delegation) isOver() bool {
-	if d.hasRoundEnded() || d.hasForgedLeader() || !d.resultWait.IsPending() && !d.supplyWait.IsPending() {
-		return true
+	if !d.resultWait.IsPending() {
+		return !d.isSupplyPending()
 	}
-	isSlowNetworkPossible := d.findFastestReply() == 0 && d.width > 1 && !d.hasNewRoute()
-	return !slices.ContainsFunc(d.entries, func(e *entryExchange) bool {
-		return !e.isClosed && (e.isWorking() || isSlowNetworkPossible) && (e.resultCount == 0 || e.unverified != nil || d.width > 1)
-	})
+	isSlowNetworkPossible := d.findFastestReply() == 0 && d.width > 1 && len(d.entries) > 0 && !d.hasNewRoute()
+	return !d.awaitsResult() && !isSlowNetworkPossible
 }
 
 // hasNewRoute reports whether the client has learned another configuration since the request.
@@ -474,7 +444,8 @@ func (d *delegation) measureAckDelay() {
 
 // releaseCall runs when one of the calls has ended. After the last one, the secret of the challenge protects nothing.
 func (d *delegation) releaseCall() {
-	if d.openCallCount--; d.openCallCount > 0 {
+	d.openCallCount--
+	if d.openCallCount > 0 {
 		return
 	}
 	if !d.hasEnded {

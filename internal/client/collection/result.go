@@ -28,10 +28,12 @@ func (d *delegation) verifyResult(e *entryExchange) {
 	valid := result.Verify(d.reader, &d.request.ReadSubject, route.Config)
 	invalid := result.Proof.Voters &^ valid
 	e.hasInvalidVotes, e.hasDelivered = e.hasInvalidVotes || invalid != 0, e.hasDelivered || valid.Count() >= route.Config.Majority()
-	e.isForged = e.isForged || invalid.Count() > route.Config.FaultLimit()
-	if valid.Count() > d.verified.Count() {
-		d.verified, d.verifiedRef = valid, result.Ref
+	if valid.Count() >= min(route.Config.FaultLimit()+1, d.countNeededVotes(route.Config)) {
+		// The other entries will repeat this result, unless this one has altered it.
+		d.hasRoundEnded = true
+		d.hedger.Shorten(d.resultWait, repeatTimeout+d.slack)
 	}
+	d.verified |= valid
 	for index, call := range d.calls {
 		if !call.IsDone() && route.Config.Prefix.Contains(call.Key) {
 			call.addVotes(e.ID, route, result, index, valid)
@@ -90,27 +92,6 @@ func (d *delegation) countNeededVotes(config *ring.Config) int {
 		return int(d.request.VoteCount)
 	}
 	return config.Quorum()
-}
-
-// hasRoundEnded reports whether a round has taken place, whose result the other entries would only repeat.
-func (d *delegation) hasRoundEnded() bool {
-	route := d.collector.router.FindRef(d.verifiedRef)
-	return d.verified != 0 && route != nil && d.verified.Count() >= min(route.Config.FaultLimit()+1, d.countNeededVotes(route.Config))
-}
-
-// hasForgedLeader reports whether so many entries have delivered forged results that their common leader is the likely source.
-func (d *delegation) hasForgedLeader() bool {
-	forgedCount, memberCount := 0, 0
-	for _, e := range d.entries {
-		if e.isForged {
-			forgedCount++
-		}
-		if e.isMember {
-			memberCount++
-		}
-	}
-	// A needless round costs a busy group more.
-	return forgedCount > 0 && (forgedCount == memberCount || forgedCount >= 2 && d.findLowestHold() == 0)
 }
 
 func (d *delegation) isDisclosed() bool {

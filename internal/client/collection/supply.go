@@ -3,10 +3,8 @@ package collection
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"pollen.example/pollen/internal/format/message"
-	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/tracing"
@@ -15,61 +13,49 @@ import (
 // requestSupplies asks for the route and the records while the round runs: first the entry that has answered first, and then
 // two at a time. Such an entry has verified the address of the client, so the requests need no padding.
 func (d *delegation) requestSupplies() {
-	if d.supplyWait.IsPending() {
-		return
-	}
 	for _, e := range d.entries {
-		e.hasWithheld = e.supplyCount > 0 && e.isMember && d.needsRoute(e) && d.collector.router.FindRoute(d.request.Keys[0]) == nil
+		if e.unverified != nil && !e.isAskedAfterResult && !e.supplyWait.IsPending() {
+			// Only the route is missing, so each hedge saves time.
+			e.isAskedAfterResult = true
+			d.requestSupply(e)
+		}
+	}
+	if d.isSupplyPending() {
+		return
 	}
 	sources := slices.DeleteFunc(slices.Clone(d.entries), func(e *entryExchange) bool {
-		// An entry that has delivered since may have lost the first request.
-		mayAsk := e.supplyCount == 0 || e.supplyCount == 1 && e.unverified != nil
-		return !e.isMember || !mayAsk || !d.needsRoute(e) && !d.needsRecords(e)
+		return !e.isMember || e.supplyCount > 0 || !d.needsRoute(e) && !d.needsRecords(e)
 	})
-	slices.SortStableFunc(sources, func(a, b *entryExchange) int {
-		return cmp.Or(cmp.Compare(a.supplyCount, b.supplyCount), cmp.Compare(a.answeredAt, b.answeredAt))
-	})
-	count := 2
-	if d.supplyWait == nil || d.isHeld() || d.collector.transport.GetLoadDelay() > rpc.TimeoutMargin {
-		count = 1
+	slices.SortStableFunc(sources, func(a, b *entryExchange) int { return cmp.Compare(a.answeredAt, b.answeredAt) })
+	count := 1
+	if slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.supplyCount > 0 }) && d.collector.transport.GetLoadDelay() <= rpc.TimeoutMargin {
+		count = 2
 	}
-	sources = sources[:min(count, len(sources))]
-	if len(sources) == 0 {
-		return
-	}
-	d.supplyWait = d.hedger.Add(d.estimateReplyTime(sources[len(sources)-1]))
-	for _, e := range sources {
-		if e.supplyCount++; d.needsRoute(e) {
-			d.requestRoute(e, new(e.ref))
-		}
-		if d.needsRecords(e) {
-			d.askEntry(e, true)
-		}
+	for _, e := range sources[:min(count, len(sources))] {
+		d.requestSupply(e)
 	}
 }
 
-// isHeld reports whether the read probably waits for its round, which leaves the time to ask two entries in turn.
-func (d *delegation) isHeld() bool {
-	withheldCount := 0
-	for _, e := range d.entries {
-		if e.resultCount > 0 {
-			return false
-		}
-		if e.hasWithheld {
-			withheldCount++
-		}
-	}
-	return d.findLowestHold() > 0 && withheldCount < 2
+func (d *delegation) isSupplyPending() bool {
+	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.supplyWait.IsPending() })
 }
 
-func (d *delegation) findLowestHold() time.Duration {
-	lowest := message.MaxHold
-	for _, e := range d.entries {
-		if e.isMember {
-			lowest = min(lowest, e.hold)
-		}
+func (d *delegation) requestSupply(e *entryExchange) {
+	e.supplyCount, e.supplyWait = e.supplyCount+1, d.hedger.Add(d.estimateReplyTime(e))
+	if d.needsRoute(e) {
+		d.requestRoute(e)
 	}
-	return lowest
+	if d.needsRecords(e) {
+		d.askEntry(e, true)
+	}
+}
+
+// lacksRoute reports whether the client holds no route of the keys.
+func (d *delegation) lacksRoute() bool { return d.collector.router.FindRoute(d.request.Keys[0]) == nil }
+
+// hasWithheldRoute reports whether e has not supplied the route that the result needs in time.
+func (d *delegation) hasWithheldRoute(e *entryExchange) bool {
+	return e.supplyCount > 0 && !e.supplyWait.IsPending() && d.needsRoute(e) && (e.unverified != nil || d.lacksRoute())
 }
 
 // needsRoute reports whether e has named a configuration that is worth fetching.
@@ -86,7 +72,7 @@ func (d *delegation) mayRequestRecords() bool {
 
 // needsRecords reports whether e offers records, and no entry has sent a valid one. If that is outdated, the votes will show it.
 func (d *delegation) needsRecords(e *entryExchange) bool {
-	if !e.hasNewer || e.supplyCount > 1 || !d.mayRequestRecords() || d.verified != 0 {
+	if !e.hasNewer || !d.mayRequestRecords() || d.verified != 0 {
 		return false
 	}
 	for index, call := range d.calls {
@@ -97,10 +83,10 @@ func (d *delegation) needsRecords(e *entryExchange) bool {
 	return true
 }
 
-func (d *delegation) requestRoute(e *entryExchange, exact *ring.Ref) {
+func (d *delegation) requestRoute(e *entryExchange) {
 	d.calls[0].Trace.Emit(tracing.Route, e.ID, "request the configuration")
-	wait := d.supplyWait
-	d.collector.router.Fetch(e.Contact, d.request.Keys[0], exact, func(found *routing.Route, _ error) {
+	wait := e.supplyWait
+	d.collector.router.Fetch(e.Contact, d.request.Keys[0], new(e.ref), func(found *routing.Route, _ error) {
 		if found == nil || !d.needsRecords(e) {
 			wait.End()
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/base/env"
-	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/voteauth"
@@ -40,11 +39,11 @@ func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 	}
 	forge := func(vote message.Vote) message.Message {
 		const voters = ring.Slots(1<<63 | 1<<62)
-		round, items := voteauth.NewRound([32]byte{}), make([]voteauth.Item, 1)
+		round, items := new(voteauth.Round), make([]voteauth.Item, 1)
 		for slot := range voters.All() {
-			round.Add(slot, identity.ID{}, items, voteauth.NewSigner(static.MakeKey(999), [32]byte{}).Authenticate(items))
+			round.Add(slot, 1, voteauth.NewSigner(static.MakeKey(999), [32]byte{}).Authenticate(items))
 		}
-		return &message.ReadResult{Ref: vote.Ref, Base: []message.Vote{vote}, Sets: []message.VoterSet{{Voters: voters}}, Proof: round.Prove(0, voters)}
+		return &message.ReadResult{Ref: vote.Ref, Base: []message.Vote{vote}, Sets: []message.VoterSet{{Voters: voters}}, Proof: round.Prove(0)}
 	}
 	silence := measure(nil)
 	require.Less(t, silence, time.Second)
@@ -53,7 +52,7 @@ func TestClaimsOfForwardersCostNoMoreThanSilence(t *testing.T) {
 			return &message.ReadResult{Ref: own.Ref, Base: []message.Vote{own}}
 		},
 		"held": func(own message.Vote) message.Message {
-			return &message.ReadAck{IsMember: true, Ref: own.Ref, HoldMillis: 60_000}
+			return &message.ReadAck{IsMember: true, Ref: own.Ref, ResultMillis: 60_000}
 		},
 		"no member":    func(message.Vote) message.Message { return &message.ReadAck{} },
 		"busy":         func(message.Vote) message.Message { return &message.Busy{} },

@@ -18,7 +18,7 @@ import (
 // The nearest referrer names hosts of its own, which pose as the entries of the group.
 func TestFalseEntriesThatAnswerCostBoundedTime(t *testing.T) {
 	ack := &message.ReadAck{IsMember: true, Ref: ring.Ref{Epoch: 9}}
-	heldAck := &message.ReadAck{IsMember: true, Ref: ack.Ref, HoldMillis: 600, HasNewer: true}
+	heldAck := &message.ReadAck{IsMember: true, Ref: ack.Ref, ResultMillis: 60_000, HasNewer: true}
 	for name, lie := range map[string]struct {
 		reply message.Message
 		delay time.Duration

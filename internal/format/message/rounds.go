@@ -3,6 +3,7 @@ package message
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"time"
 
@@ -31,16 +32,24 @@ const (
 	// MaxReadKeys limits the keys of one read, MaxRoundReads the reads of one round, and MaxReadEntries the entries of one read.
 	MaxReadKeys    = 24
 	MaxRoundReads  = 24
-	MaxReadEntries = 6
+	MaxReadEntries = 8
+	// MaxFirstEntries is the number of entries of a read in an idle group, before any replacement.
+	MaxFirstEntries = 4
 	// AbbreviatedKeySize is the length, in bytes, by which a Round names a key that its leader stores.
 	AbbreviatedKeySize = 8
-	// Only the first MaxPooledEntries members among the entries of a pooled read work for it.
-	MaxPooledEntries = 3
 	// MaxHold limits the time for which a read waits for others to share its round.
-	MaxHold = 600 * time.Millisecond
+	MaxHold = 700 * time.Millisecond
 	// FullShare is the share of a leader that accepts every read.
 	FullShare = 127
 )
+
+// ToMillis converts a duration for a field of a message. Longer ones saturate.
+func ToMillis(duration time.Duration) uint16 {
+	return uint16(min(max(duration.Milliseconds(), 0), math.MaxUint16))
+}
+
+// FromMillis is the inverse of ToMillis.
+func FromMillis(millis uint16) time.Duration { return time.Duration(millis) * time.Millisecond }
 
 const (
 	subjectDomain = "pollen read subject v1\x00"
@@ -56,7 +65,8 @@ type ReadTerms struct {
 // code codes t and further flags.
 func (t *ReadTerms) code(c *wire.Codec, flags ...*bool) {
 	hasDeadline := t.Deadline != 0
-	if c.Flags(append(flags, &t.IncludesPromises, &hasDeadline)...); hasDeadline {
+	c.Flags(append(flags, &t.IncludesPromises, &hasDeadline)...)
+	if hasDeadline {
 		wire.Uint(c, &t.Deadline)
 	}
 }
@@ -112,6 +122,8 @@ type SharedRead struct {
 	Ref ring.Ref
 	// Entries are all receivers of this read, the nearest first. If it is empty, the receiver leads the round itself.
 	Entries []ShortID
+	// DelayMillis is the age of the read plus the round trip to the receiver. It shortens the hold.
+	DelayMillis uint16
 	// VoteCount, if positive, is the number of votes that the client still needs, from the slots of Ref outside Skipped.
 	VoteCount uint8
 	Skipped   ring.Slots
@@ -130,7 +142,9 @@ func (m *SharedRead) Code(c *wire.Codec) {
 	m.ReadSubject.Code(c)
 	m.Ref.Code(c)
 	wire.Slice(c, &m.Entries, MaxReadEntries)
-	if wire.Uint(c, &m.VoteCount); m.VoteCount > 0 {
+	wire.Uint(c, &m.DelayMillis)
+	wire.Uint(c, &m.VoteCount)
+	if m.VoteCount > 0 {
 		wire.Uint(c, &m.Skipped)
 	}
 	wire.Uint(c, &m.ShedLevel)
@@ -149,18 +163,18 @@ func (m *SharedRead) ComputeID() ring.Hash {
 	return sha256.Sum256(binary.AppendUvarint(append(id[:], m.VoteCount), uint64(m.Skipped)))
 }
 
-// MaxRoundTime covers a quorum that needs members on congested links.
-const MaxRoundTime = 800 * time.Millisecond
+// MaxResultTime covers MaxHold, and a quorum that needs members on congested links.
+const MaxResultTime = 1500 * time.Millisecond
 
 // ReadAck is the immediate answer to a SharedRead.
 type ReadAck struct {
 	// IsMember says that the sender votes on the first key, in Ref.
 	IsMember bool
 	Ref      ring.Ref
-	// HoldMillis is the longest time for which the read may wait for others to share its round.
-	HoldMillis uint16
-	// RoundMillis is the duration of the sender's recent rounds, of which a client believes up to MaxRoundTime.
-	RoundMillis uint16
+	// IsStandby says that the sender leaves the read to the other entries, and only supplies the route and the records.
+	IsStandby bool
+	// ResultMillis is the time that the sender allows for the hold and the round. A client believes up to MaxResultTime.
+	ResultMillis uint16
 	// HasNewer says that the sender holds a version above SharedRead.Known.
 	HasNewer bool
 	// Records is in the order of the keys, with nil for each record that is absent, known, or left out for its size.
@@ -169,9 +183,8 @@ type ReadAck struct {
 
 // Code implements wire.Value.
 func (m *ReadAck) Code(c *wire.Codec) {
-	c.Flags(&m.IsMember, &m.HasNewer)
-	wire.Uint(c, &m.HoldMillis)
-	wire.Uint(c, &m.RoundMillis)
+	c.Flags(&m.IsMember, &m.HasNewer, &m.IsStandby)
+	wire.Uint(c, &m.ResultMillis)
 	m.Ref.Code(c)
 	wire.SliceFunc(c, &m.Records, MaxReadKeys, wire.Optional[record.Record])
 }
@@ -185,7 +198,8 @@ type VoteDelta struct {
 
 // Code implements wire.Value.
 func (d *VoteDelta) Code(c *wire.Codec) {
-	if wire.Uint(c, &d.Differing); d.Differing != 0 {
+	wire.Uint(c, &d.Differing)
+	if d.Differing != 0 {
 		wire.Slice(c, &d.Votes, MaxReadKeys)
 	}
 	c.Require(len(d.Votes) == bits.OnesCount32(d.Differing), "vote count differs from the bitmap")
@@ -271,6 +285,8 @@ type RelayedRead struct {
 	Ref ring.Ref
 	// IsPooled allows the leader to hold the read until others share its round.
 	IsPooled bool
+	// DelayMillis is SharedRead.DelayMillis plus the round trip to the leader.
+	DelayMillis uint16
 }
 
 // Code implements wire.Value.
@@ -279,6 +295,7 @@ func (m *RelayedRead) Code(c *wire.Codec) {
 	m.ReadSubject.Code(c)
 	m.Ref.Code(c)
 	c.Flags(&m.IsPooled)
+	wire.Uint(c, &m.DelayMillis)
 }
 
 // RelayedResult answers one RelayedRead.
@@ -294,19 +311,16 @@ func (r *RelayedResult) Code(c *wire.Codec) {
 	wire.Optional(c, &r.Result)
 }
 
-// Shares are the parts of the near and of the pooled reads, out of FullShare, that a leader accepts.
-type Shares struct{ Near, Pooled uint8 }
-
 // RelayedResults is a one-way message from a leader to an entry.
 type RelayedResults struct {
-	Shares  Shares
+	// Share is the part of the reads, out of FullShare, that the leader accepts.
+	Share   uint8
 	Results []RelayedResult
 }
 
 // Code implements wire.Value.
 func (m *RelayedResults) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Shares.Near)
-	wire.Uint(c, &m.Shares.Pooled)
+	wire.Uint(c, &m.Share)
 	wire.Slice(c, &m.Results, MaxRoundReads)
 }
 
@@ -335,7 +349,8 @@ func (r *RoundRead) Code(c *wire.Codec) {
 		}
 		key := &r.Keys[index]
 		hasMore = index+1 < len(r.Keys)
-		if r.code(c, &hasMore, &key.IsAbbreviated); key.IsAbbreviated {
+		r.code(c, &hasMore, &key.IsAbbreviated)
+		if key.IsAbbreviated {
 			c.Fixed(key.Key[:AbbreviatedKeySize])
 		} else {
 			key.Key.Code(c)
@@ -379,7 +394,7 @@ func (m *Round) HashKeys(subjects []ReadSubject) [4]byte {
 type RoundReply struct {
 	// NeedsKeys says that the member has cast no vote, because an abbreviation matches no single stored key.
 	NeedsKeys bool
-	// UtilizationPercent is that of the member's processor or uplink, whichever is higher.
+	// UtilizationPercent is the highest of the member's processor, its uplink, and the demand on the monitors' uplinks.
 	UtilizationPercent uint8
 	// Deltas is in the order of the reads. It omits the empty ones at its end.
 	Deltas []VoteDelta
@@ -390,11 +405,13 @@ type RoundReply struct {
 
 // Code implements wire.Value.
 func (m *RoundReply) Code(c *wire.Codec) {
-	if c.Flags(&m.NeedsKeys); m.NeedsKeys {
+	c.Flags(&m.NeedsKeys)
+	if m.NeedsKeys {
 		return
 	}
 	wire.Uint(c, &m.UtilizationPercent)
-	if wire.Slice(c, &m.Deltas, MaxRoundReads); len(m.Deltas) > 0 {
+	wire.Slice(c, &m.Deltas, MaxRoundReads)
+	if len(m.Deltas) > 0 {
 		c.Fixed(m.KeyHash[:])
 	}
 	m.Authenticator.Code(c)
@@ -413,18 +430,15 @@ func (m *Disclosure) Code(c *wire.Codec) {
 	m.Secret.Code(c)
 }
 
-// Accusation is a one-way message to the other monitors of Ref, whose sender has found Leader slow or faulty. It
-// replaces the previous one of that sender.
+// Accusation is a one-way message to the other monitors of Ref. It replaces the previous one of its sender.
 type Accusation struct {
-	Ref    ring.Ref
-	Leader identity.ID
-	// Seconds is how long the entries should prefer other leaders.
-	Seconds uint16
+	Ref ring.Ref
+	// Leaders are the slots that the sender has found slow or faulty. Its own says that its link or processor is overloaded.
+	Leaders ring.Slots
 }
 
 // Code implements wire.Value.
 func (m *Accusation) Code(c *wire.Codec) {
 	m.Ref.Code(c)
-	m.Leader.Code(c)
-	wire.Uint(c, &m.Seconds)
+	wire.Uint(c, &m.Leaders)
 }

@@ -57,9 +57,6 @@ type Authenticator struct{ tags []tag }
 // Code implements wire.Value.
 func (a *Authenticator) Code(c *wire.Codec) { wire.Slice(c, &a.tags, MaxItems) }
 
-// GetAuthenticatorSize returns the encoded size of an Authenticator for itemCount items.
-func GetAuthenticatorSize(itemCount int) int { return 1 + itemCount*tagSize }
-
 // Signer is the side of a member.
 type Signer struct {
 	self    identity.ID

@@ -24,7 +24,7 @@ type fixture struct {
 }
 
 func newFixture(memberCount, readCount int) *fixture {
-	f, random := &fixture{round: voteauth.NewRound(networkID)}, rand.New(rand.NewPCG(1, 2))
+	f, random := &fixture{round: new(voteauth.Round)}, rand.New(rand.NewPCG(1, 2))
 	for slot := range memberCount {
 		f.keys, f.slots = append(f.keys, identity.GenerateKey(random)), f.slots.With(slot)
 	}
@@ -50,12 +50,12 @@ func (f *fixture) listItems(slot int) (items []voteauth.Item) {
 
 func (f *fixture) addReply(slot int, signer *voteauth.Signer) {
 	items := f.listItems(slot)
-	f.round.Add(slot, f.keys[slot].ID(), items, signer.Authenticate(items))
+	f.round.Add(slot, len(items), signer.Authenticate(items))
 }
 
-func (f *fixture) addHonestReplies() {
-	for slot, key := range f.keys {
-		f.addReply(slot, voteauth.NewSigner(key, networkID))
+func (f *fixture) addHonestReplies(slots ring.Slots) {
+	for slot := range slots.All() {
+		f.addReply(slot, voteauth.NewSigner(f.keys[slot], networkID))
 	}
 }
 
@@ -68,11 +68,10 @@ func (f *fixture) verifyProof(reader *voteauth.Reader, proof *voteauth.Proof, re
 func TestEachReaderVerifiesTheChosenVoters(t *testing.T) {
 	for _, readCount := range []int{1, 2, 3, 7, voteauth.MaxItems} {
 		f := newFixture(7, readCount)
-		f.addHonestReplies()
-		require.Zero(t, f.round.Check())
+		chosen := f.slots.Without(readCount % 8)
+		f.addHonestReplies(chosen)
 		for readIndex, reader := range f.readers {
-			chosen := f.slots.Without(readIndex / 2 % 8)
-			proof := f.round.Prove(readIndex, chosen)
+			proof := f.round.Prove(readIndex)
 			var decoded voteauth.Proof
 			require.NoError(t, wire.Decode(wire.Encode(&proof), &decoded))
 			require.Equal(t, chosen, decoded.Voters)
@@ -83,9 +82,8 @@ func TestEachReaderVerifiesTheChosenVoters(t *testing.T) {
 
 func TestProofFailsForAnotherChallengeOrVote(t *testing.T) {
 	f := newFixture(7, 3)
-	f.addHonestReplies()
-	f.round.Check()
-	proof := f.round.Prove(1, f.slots)
+	f.addHonestReplies(f.slots)
+	proof := f.round.Prove(1)
 	require.Zero(t, f.verifyProof(voteauth.NewReader(networkID, rand.New(rand.NewPCG(3, 4))), &proof, 1), "a later read")
 	require.Zero(t, f.verifyProof(f.readers[2], &proof, 1), "another read of the round")
 	require.Zero(t, f.verifyProof(f.readers[1], &proof, 2), "another vote")
@@ -95,11 +93,10 @@ func TestAuditFindsTheInvalidTags(t *testing.T) {
 	f := newFixture(7, 2)
 	f.addReply(1, voteauth.NewSigner(f.keys[0], networkID))
 	f.addReply(4, voteauth.NewSigner(f.keys[4], [32]byte{8}))
-	f.round.Add(5, f.keys[5].ID(), f.listItems(5), voteauth.Authenticator{})
-	f.addHonestReplies()
-	require.Equal(t, ring.Slots(0).With(5), f.round.Check())
-	require.Zero(t, f.round.Check())
-	proof, expected := f.round.Prove(0, f.slots), f.slots.Without(1).Without(4).Without(5)
+	require.False(t, f.round.Add(5, len(f.readers), voteauth.Authenticator{}))
+	expected := f.slots.Without(1).Without(4).Without(5)
+	f.addHonestReplies(expected)
+	proof := f.round.Prove(0)
 	require.Equal(t, expected, f.verifyProof(f.readers[0], &proof, 0))
 
 	auditor := voteauth.OpenReader(networkID, f.readers[0].Disclose())
@@ -110,8 +107,10 @@ func TestAuditFindsTheInvalidTags(t *testing.T) {
 
 func TestReaderLimitsTheGuessesForEachMember(t *testing.T) {
 	f := newFixture(2, 2)
-	f.addHonestReplies()
-	proof, guess := f.round.Prove(0, f.slots), f.round.Prove(1, f.slots.Without(1))
+	f.addHonestReplies(f.slots.Without(1))
+	guess := f.round.Prove(1)
+	f.addHonestReplies(f.slots)
+	proof := f.round.Prove(0)
 	for range voteauth.MaxInvalidTags {
 		require.Equal(t, f.slots, f.verifyProof(f.readers[0], &proof, 0))
 		require.Zero(t, f.verifyProof(f.readers[0], &guess, 0))
@@ -125,14 +124,13 @@ func BenchmarkRead(b *testing.B) {
 		b.Run(fmt.Sprint("reads=", readCount), func(b *testing.B) {
 			f, random := newFixture(43, readCount), rand.New(rand.NewPCG(5, 6))
 			for b.Loop() {
-				f.round = voteauth.NewRound(networkID)
+				f.round = new(voteauth.Round)
 				for readIndex := range f.readers {
 					f.readers[readIndex] = voteauth.NewReader(networkID, random)
 				}
-				f.addHonestReplies()
-				f.round.Check()
+				f.addHonestReplies(f.slots)
 				for readIndex, reader := range f.readers {
-					proof := f.round.Prove(readIndex, f.slots)
+					proof := f.round.Prove(readIndex)
 					require.Equal(b, f.slots, f.verifyProof(reader, &proof, readIndex))
 				}
 			}

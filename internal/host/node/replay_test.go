@@ -235,7 +235,7 @@ func (r *recorder) exerciseMembership() {
 	// Only a group with few reachable members sends this.
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.RouteOffer{Ref: stalled.Ref})
 	// Only the victims of a faulty leader send these.
-	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.Accusation{Ref: stalled.Ref, Leader: returning.Key.ID(), Seconds: 60})
+	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.Accusation{Ref: stalled.Ref, Leaders: 1})
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, new(message.Disclosure))
 	// Only a member with a slow disk sends this.
 	returning.Transport.Send(r.Peers[len(r.Peers)-4].Status().Contact, &message.SlowDisk{DelayMillis: 2000})

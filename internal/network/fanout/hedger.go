@@ -34,8 +34,12 @@ type Request struct {
 // IsPending reports whether the reply is still expected. It is false for a nil Request.
 func (r *Request) IsPending() bool { return r != nil && r.isPending }
 
-// End stops the wait.
-func (r *Request) End() { r.isPending = false }
+// End stops the wait. It does nothing for a nil Request.
+func (r *Request) End() {
+	if r != nil {
+		r.isPending = false
+	}
+}
 
 // Hedger times the requests of one operation, and wakes the operation when one becomes overdue. It
 // extends each timeout by the load signal, which it reads again at the expiry.

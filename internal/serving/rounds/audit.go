@@ -9,7 +9,7 @@ import (
 	"pollen.example/pollen/internal/network/rpc"
 )
 
-// forgerExclusion is how long a member is not asked after an invalid tag, and a leader after more than members can have caused.
+// forgerExclusion is how long a member is not asked after an invalid tag.
 const forgerExclusion = 30 * time.Minute
 
 // handleDisclosure verifies the result of a read that has ended, once. A leader stops asking the members whose tags
@@ -34,12 +34,8 @@ func (s *Server) handleDisclosure(request *rpc.Request, m *message.Disclosure) {
 		}
 	default:
 		s.transport.Send(read.config.Contact(read.supplier.slot), m)
-		state := s.countFailure(read.supplier, lossWeight)
-		switch {
-		case invalid.Count() > read.config.FaultLimit():
-			s.suspectLeader(read.supplier, forgerExclusion)
-		case state.score >= suspectScore:
-			s.suspectLeader(read.supplier, state.computeSuspicion(s.env.Now()))
+		if s.countFailure(read.supplier, lossWeight).score >= suspectScore || invalid.Count() > read.config.FaultLimit() {
+			s.suspectLeader(read.supplier)
 		}
 	}
 }

@@ -37,8 +37,9 @@ func TestCongestedEntryLeadsNoRoundUntilItRecovers(t *testing.T) {
 	require.Zero(t, static.CountSent(congested, "round")+static.CountSent(congested, "read_ack"))
 
 	congested[0].Delay = oneWayDelay
-	g.RunFor(time.Minute)
-	g.runReads(1, time.Second)
+	// The entries of its first read suspect it for this long. Their next reads make them withdraw that.
+	g.RunFor(20 * time.Minute)
+	g.runReads(2, time.Second)
 	require.Positive(t, static.CountSent(congested, "round"))
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
@@ -28,7 +29,8 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		request.Reply(&message.ReadAck{})
 		return
 	}
-	s.announceCongestion(config)
+	s.checkOverload(false)
+	s.announceAccusation(config)
 	if len(m.Entries) > 1 && !request.IsLocal && s.isDispensable(config) {
 		// The client replaces a silent entry before any reply would reach it.
 		return
@@ -49,7 +51,11 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 	}
 	read := s.openRead(request, id, &m.ReadSubject, config)
 	votes := s.castVotes(&m.ReadSubject, m.Ref)
+	isPooled := drawShare(id, identity.ID{}) < s.getPooledShare()
+	// The last of the first entries buys latency that the hold spends anyway.
+	isStandby := isPooled && len(m.Entries) == message.MaxFirstEntries && m.Entries[len(m.Entries)-1] == message.ShortenID(s.transport.Self())
 	switch {
+	case isStandby:
 	case m.NeedsNoQuorum && !slices.ContainsFunc(votes, func(vote message.Vote) bool { return vote.Version.Sequence == 0 }):
 	case read.result != nil:
 		request.Reply(read.result)
@@ -57,12 +63,10 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		if len(read.clients) < maxClients && !slices.ContainsFunc(read.clients, func(other *rpc.Request) bool { return isSameClient(other, request) }) {
 			read.clients = append(read.clients, request)
 		}
-		s.startRead(read, m)
+		s.startRead(read, m, isPooled)
 	}
-	ack := &message.ReadAck{IsMember: true, Ref: config.Ref, RoundMillis: uint16(min(s.load.roundTime, message.MaxRoundTime).Milliseconds())}
-	if read.isPooled {
-		ack.HoldMillis = uint16(s.computeHoldLimit().Milliseconds())
-	}
+	ack := &message.ReadAck{IsMember: true, IsStandby: isStandby, Ref: config.Ref}
+	ack.ResultMillis = message.ToMillis(s.computeHold(isPooled && len(m.Entries) > 0, 0) + computeAllowance(s.load.roundTime))
 	for index, vote := range votes {
 		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
 	}
@@ -81,7 +85,8 @@ func (s *Server) loadRecords(m *message.SharedRead) (records []*record.Record) {
 		read := m.BuildRead(m.Keys[index], m.Ref)
 		read.NeedsValue, read.Known = true, m.Known[index]
 		_, stored := s.voter.VoteOnRead(read)
-		if records = append(records, stored); stored != nil {
+		records = append(records, stored)
+		if stored != nil {
 			byteCount += len(stored.Value)
 		}
 	}
@@ -89,7 +94,7 @@ func (s *Server) loadRecords(m *message.SharedRead) (records []*record.Record) {
 }
 
 // startRead finds a leader for read, unless it has one.
-func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
+func (s *Server) startRead(read *servedRead, m *message.SharedRead, isPooled bool) {
 	if read.isLed || read.relay != nil {
 		return
 	}
@@ -100,9 +105,7 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 		s.leadRead(read, 0)
 		return
 	}
-	if len(m.Entries) > 1 {
-		s.countReads(&s.load.entryDemand, read.config, 1)
-	}
+	read.delay, read.isPooled = message.FromMillis(m.DelayMillis), isPooled
 	for _, id := range m.Entries {
 		slot := slices.IndexFunc(read.config.Members, func(member ring.Member) bool { return message.ShortenID(member.ID) == id })
 		if slot >= 0 {
@@ -112,36 +115,23 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead) {
 	s.routeRead(read)
 }
 
-// routeRead passes read to the most trusted of its entries if that has the capacity, and else pools it.
+// routeRead passes read to the most trusted candidate that has the capacity. Those of a near read begin with its entries.
 func (s *Server) routeRead(read *servedRead) {
-	levels := s.rateCandidates(read.config)
-	compareTrust := func(a, b int) int { return cmp.Compare(levels[a], levels[b]) }
-	if !read.isPooled && len(read.entries) > 0 && !s.shouldPool(read) {
-		nearest := slices.MinFunc(read.entries, compareTrust)
-		if levels[nearest] < congested && s.offerRead(read, nearest) {
-			return
-		}
+	distrust, candidates := s.rateCandidates(read.config), listPoolCandidates(read.config)
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(distrust[a], distrust[b]) })
+	limit := max(convictionWeight, distrust[candidates[0]]+1)
+	if !read.isPooled {
+		// Faulty monitors can put a small weight on every honest one.
+		usual := distrust[candidates[len(candidates)/3]]
+		candidates = append(slices.DeleteFunc(slices.Clone(read.entries), func(slot int) bool { return distrust[slot] > usual }), candidates...)
 	}
-	read.isPooled = true
-	if s.countBetterEntries(read, &levels) >= message.MaxPooledEntries {
-		return
-	}
-	candidates := listPoolCandidates(read.config)
-	slices.SortStableFunc(candidates, compareTrust)
 	for _, slot := range candidates {
-		if levels[slot] <= max(accusedOnce, levels[candidates[0]]) && s.offerRead(read, slot) {
+		if distrust[slot] < limit && s.offerRead(read, slot) {
 			return
 		}
 	}
 	// The admission of the read has shown that the local queues are short enough.
-	s.leadRead(read, s.computeHold())
-}
-
-// countBetterEntries returns the number of entries of read that precede the local peer. Congested and suspected ones come last.
-func (s *Server) countBetterEntries(read *servedRead, levels *[ring.MaxGroupSize]distrust) int {
-	entries := slices.Clone(read.entries)
-	slices.SortStableFunc(entries, func(a, b int) int { return cmp.Compare(max(levels[a], accusedOnce), max(levels[b], accusedOnce)) })
-	return slices.Index(entries, read.config.FindSlot(s.transport.Self()))
+	s.leadRead(read, s.computeHold(true, 0))
 }
 
 // listPoolCandidates returns the monitors in an order that survives a change of the others. It depends on the range, so
@@ -164,10 +154,10 @@ func (s *Server) offerRead(read *servedRead, slot int) bool {
 	id := read.config.Members[slot].ID
 	switch {
 	case id == s.transport.Self():
-		if !s.acceptsRead(read.id, read.isPooled) {
+		if !s.acceptsRead(read.id) {
 			return false
 		}
-		s.leadRead(read, s.selectHold(read.isPooled))
+		s.leadRead(read, s.computeHold(read.isPooled, read.delay))
 	case read.declined.Has(slot) || !s.mayAccept(read, id):
 		return false
 	default:

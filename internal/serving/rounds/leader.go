@@ -43,7 +43,8 @@ func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead)
 	}
 	slot := -1
 	if config != nil {
-		s.announceCongestion(config)
+		s.checkOverload(true)
+		s.announceAccusation(config)
 		slot = config.FindSlot(request.From)
 	}
 	switch {
@@ -60,19 +61,12 @@ func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead)
 			read.relayers = map[int]message.RelayID{}
 		}
 		read.relayers[slot] = m.ID
-		s.leadRead(read, s.selectHold(m.IsPooled))
+		s.leadRead(read, s.computeHold(m.IsPooled, message.FromMillis(m.DelayMillis)))
 	}
 }
 
 func (s *Server) admitRelayedRead(request *rpc.Request, id ring.Hash, m *message.RelayedRead) bool {
-	return s.acceptsRead(id, m.IsPooled) && request.Admit(overload.Work{Class: overload.ClassRead, Bytes: readCost/4 + keyCost*len(m.Keys)})
-}
-
-func (s *Server) selectHold(isPooled bool) time.Duration {
-	if isPooled {
-		return s.computeHold()
-	}
-	return 0
+	return s.acceptsRead(id) && request.Admit(overload.Work{Class: overload.ClassRead, Bytes: readCost/4 + keyCost*len(m.Keys)})
 }
 
 // leadRead starts a round with read within hold. Under overload the rounds are further apart, because a read would wait in a queue anyway.
@@ -107,7 +101,8 @@ func (s *Server) leadRead(read *servedRead, hold time.Duration) {
 func (s *Server) estimateSize(read *servedRead) int {
 	size := voteauth.ChallengeSize
 	for _, key := range read.Keys {
-		if size += keyOverhead + message.AbbreviatedKeySize; !s.canAbbreviate(key) {
+		size += keyOverhead + message.AbbreviatedKeySize
+		if !s.canAbbreviate(key) {
 			size += len(key) - message.AbbreviatedKeySize
 		}
 	}
@@ -147,11 +142,12 @@ func (s *Server) sendResults(entry ring.Contact, answers []message.RelayedResult
 	for len(answers) > 0 {
 		count := 1
 		for size := len(wire.Encode(&answers[0])); count < len(answers); count++ {
-			if size += len(wire.Encode(&answers[count])); size > maxMessageSize {
+			size += len(wire.Encode(&answers[count]))
+			if size > maxMessageSize {
 				break
 			}
 		}
-		s.transport.Send(entry, &message.RelayedResults{Shares: s.getShares(), Results: slices.Clone(answers[:count])})
+		s.transport.Send(entry, &message.RelayedResults{Share: s.getShare(), Results: slices.Clone(answers[:count])})
 		answers = answers[count:]
 	}
 }

@@ -14,25 +14,19 @@ import (
 )
 
 const (
-	// BusyHold is the time for which a pooled read waits for others in a busy group. It rises to message.MaxHold between
-	// these utilizations, where the alternative is a longer wait for the processors.
-	BusyHold                         = 250 * time.Millisecond
+	// A pooled read waits until its way to the leader and its hold take a budget together. That is minBudget at
+	// pooledUtilization and BusyBudget from busyUtilization, before queues grow. A distant or late read still waits minHold.
+	minBudget, BusyBudget, minHold = 250 * time.Millisecond, 360 * time.Millisecond, 60 * time.Millisecond
+	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization.
+	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.55
+	// The hold rises to message.MaxHold between these utilizations, where the alternative is a longer wait for the processors.
 	highUtilization, fullUtilization = 0.75, 0.95
-	// minHold is the shortest wait that saves enough rounds to pay for the detour to a pooled leader.
-	minHold = 130 * time.Millisecond
 	// viewMargin is the utilization by which the view of a leader may exceed that of an entry.
 	viewMargin = 0.1
-	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization. The hold
-	// reaches BusyHold at busyUtilization, before queues grow.
-	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.6
-	// The hold also rises between these utilizations of the leader's uplink. The leader accepts fewer reads above targetUpload.
-	idleUpload, busyUpload, targetUpload = 0.3, 0.6, 0.7
-	// Between these utilizations of its uplink, an entry stops leading near reads.
-	minNearUpload, maxNearUpload = 0.4, 0.55
+	// A leader accepts fewer reads above this utilization of its uplink.
+	targetUpload = 0.7
 	// memberCost is in bytes, and includes the replies to the client. demandWindow is the time constant of the demand.
 	memberCost, demandWindow = 170, 4 * time.Second
-	// entryShare is the part of the reads of a group that its busiest entry gets.
-	entryShare = 0.45
 	// The reports of one round stand for the group for reportLifetime, but show an overload only for overloadLifetime.
 	reportLifetime, overloadLifetime = time.Minute, 5 * time.Second
 	// The accepted share changes once in shareInterval. At minShare a leader accepts nothing, because its rounds would be too small.
@@ -46,8 +40,9 @@ type loadState struct {
 	// groupUtilization is the median of the reports in the round that ended at reportedAt.
 	groupUtilization float64
 	reportedAt       time.Duration
-	// roundDemand counts the reads of rounds, and entryDemand those of clients.
-	roundDemand, entryDemand demandMeter
+	// demand is an exponential average, as of demandAt, of the utilization that the monitors' uplinks would have if no read shared its round.
+	demand   float64
+	demandAt time.Duration
 	// share is the part of all reads that the local peer leads if it is asked to.
 	share      float64
 	adjustedAt time.Duration
@@ -59,7 +54,7 @@ type loadState struct {
 func computeRamp(value, low, high float64) float64 { return min(max((value-low)/(high-low), 0), 1) }
 
 func (s *Server) getOwnUtilization() float64 {
-	return min(max(s.env.GetProcessorUtilization(), s.transport.GetUploadUtilization()), 1)
+	return min(max(s.env.GetProcessorUtilization(), s.transport.GetUploadUtilization(), min(s.getDemand(), busyUtilization)), 1)
 }
 
 // addReports takes the UtilizationPercent of most members. Faulty ones are too few to move the median.
@@ -85,55 +80,42 @@ func drawShare(id ring.Hash, salt identity.ID) float64 {
 	return float64(generator.Uint64()>>11) / (1 << 53)
 }
 
-// shouldPool reports whether the group is too busy to give read a round of its own. Entries with similar views agree on most reads.
-func (s *Server) shouldPool(read *servedRead) bool {
-	return drawShare(read.id, identity.ID{}) < s.getPooledShare()
-}
-
+// getPooledShare returns the part of the reads for which the group is too busy to start a round at once.
 func (s *Server) getPooledShare() float64 {
 	return computeRamp(max(s.getGroupUtilization(), s.getDemand()), idleUtilization, pooledUtilization)
 }
 
-// demandMeter is an exponential average of the utilization that the monitors' uplinks would have if no read shared its round.
-type demandMeter struct {
-	utilization float64
-	updatedAt   time.Duration
-}
-
-func (m *demandMeter) getUtilization(now time.Duration) float64 {
-	m.utilization, m.updatedAt = m.utilization*math.Exp(-float64(now-m.updatedAt)/float64(demandWindow)), now
-	return m.utilization
-}
-
-// countReads adds reads of config to meter.
-func (s *Server) countReads(meter *demandMeter, config *ring.Config, readCount int) {
-	capacity := max(float64(config.Monitors().Count()*s.transport.GetUploadRate()), 1)
-	meter.utilization = meter.getUtilization(s.env.Now()) + float64(readCount*config.Size()*memberCost)/capacity/demandWindow.Seconds()
-}
-
-// getDemand counts the reads in rounds. Few rounds ask a slow member, which extrapolates from the reads of its own clients.
 func (s *Server) getDemand() float64 {
-	return max(s.load.roundDemand.getUtilization(s.env.Now()), s.load.entryDemand.getUtilization(s.env.Now())/entryShare)
+	return s.load.demand * math.Exp(-float64(s.env.Now()-s.load.demandAt)/float64(demandWindow))
 }
 
-// computeHold returns how long a pooled read waits for others.
-func (s *Server) computeHold() time.Duration {
-	ofGroup := computeRamp(max(s.getGroupUtilization(), s.getDemand()), pooledUtilization, busyUtilization)
-	ofUplink := computeRamp(s.transport.GetUploadUtilization(), idleUpload, busyUpload)
-	return minHold + time.Duration(max(ofGroup, ofUplink)*float64(BusyHold-minHold)) + computeExtraHold(s.getGroupUtilization())
+// addDemand counts the reads of a round of config.
+func (s *Server) addDemand(config *ring.Config, readCount int) {
+	capacity := max(float64(config.Monitors().Count()*s.transport.GetUploadRate()), 1)
+	s.load.demand, s.load.demandAt = s.getDemand()+float64(readCount*config.Size()*memberCost)/capacity/demandWindow.Seconds(), s.env.Now()
+}
+
+// computeHold returns how long a read waits for others, if its way to the leader and back takes delay.
+func (s *Server) computeHold(isPooled bool, delay time.Duration) time.Duration {
+	if !isPooled {
+		return 0
+	}
+	utilization := s.getGroupUtilization()
+	budget := minBudget + time.Duration(computeRamp(utilization, pooledUtilization, busyUtilization)*float64(BusyBudget-minBudget))
+	return max(budget-delay/2, minHold) + computeExtraHold(utilization)
 }
 
 func computeExtraHold(utilization float64) time.Duration {
-	return time.Duration(computeRamp(utilization, highUtilization, fullUtilization) * float64(message.MaxHold-BusyHold))
+	return time.Duration(computeRamp(utilization, highUtilization, fullUtilization) * float64(message.MaxHold-BusyBudget))
 }
 
 // computeHoldLimit returns the hold that the local entry allows a leader.
 func (s *Server) computeHoldLimit() time.Duration {
-	return BusyHold + computeExtraHold(s.getGroupUtilization()+viewMargin)
+	return BusyBudget + computeExtraHold(s.getGroupUtilization()+viewMargin)
 }
 
-// getShares returns the parts of the reads that the local peer leads. That of the pooled ones steers its upload to targetUpload.
-func (s *Server) getShares() message.Shares {
+// getShare returns the part of the reads, out of message.FullShare, that the local peer leads. It steers the upload to targetUpload.
+func (s *Server) getShare() uint8 {
 	l, now := &s.load, s.env.Now()
 	if stepCount := (now - l.adjustedAt) / shareInterval; stepCount > 0 {
 		l.adjustedAt = now
@@ -144,23 +126,18 @@ func (s *Server) getShares() message.Shares {
 		}
 		l.share = min(max(l.share*factor, minShare), 1)
 	}
-	nearShare := 1 - max(s.getPooledShare(), computeRamp(s.transport.GetUploadUtilization(), minNearUpload, maxNearUpload))
-	shares := message.Shares{Near: uint8(nearShare * message.FullShare)}
-	if l.share > minShare {
-		shares.Pooled = uint8(l.share * message.FullShare)
+	if l.share == minShare {
+		return 0
 	}
-	return shares
+	return uint8(l.share * message.FullShare)
 }
 
-// isInShare reports whether leader accepts the read id while it advertises shares. It drops the near reads in the order in which entries pool them.
-func isInShare(id ring.Hash, leader identity.ID, shares message.Shares, isPooled bool) bool {
-	if isPooled {
-		return drawShare(id, leader)*message.FullShare < float64(shares.Pooled)
-	}
-	return (1-drawShare(id, identity.ID{}))*message.FullShare <= float64(shares.Near)
+// isInShare reports whether leader accepts the read id while it advertises share.
+func isInShare(id ring.Hash, leader identity.ID, share uint8) bool {
+	return drawShare(id, leader)*message.FullShare < float64(share)
 }
 
 // acceptsRead reports whether the local peer has the capacity to lead the read id.
-func (s *Server) acceptsRead(id ring.Hash, isPooled bool) bool {
-	return isInShare(id, s.transport.Self(), s.getShares(), isPooled) && s.transport.GetQueueDelay() < maxLeaderQueue
+func (s *Server) acceptsRead(id ring.Hash) bool {
+	return isInShare(id, s.transport.Self(), s.getShare()) && s.transport.GetQueueDelay() < maxLeaderQueue
 }

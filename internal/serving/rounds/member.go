@@ -22,14 +22,11 @@ func (s *Server) handleRound(request *rpc.Request, m *message.Round) {
 		return
 	}
 	if config := s.voter.SelectConfig(subjects[0].Keys[0], m.Ref); config != nil {
-		s.countReads(&s.load.roundDemand, config, len(subjects))
+		s.addDemand(config, len(subjects))
 	}
 	votes := make([][]message.Vote, len(subjects))
 	for index := range subjects {
 		votes[index] = s.castVotes(&subjects[index], m.Ref)
-		for _, key := range subjects[index].Keys {
-			s.voter.CountRead(key)
-		}
 	}
 	request.Reply(s.BuildReply(m, subjects, votes))
 }

@@ -30,9 +30,8 @@ const (
 // relay is the request of an entry to a leader for one read.
 type relay struct {
 	relayKey
-	read     *servedRead
-	slot     int
-	isPooled bool
+	read *servedRead
+	slot int
 	// rtt is the round trip that the entry allows. answeredAt is when a complete result arrived, or zero.
 	sentAt, rtt, answeredAt              time.Duration
 	isRepeated, isLate, hasPartialResult bool
@@ -47,15 +46,15 @@ type relayKey struct {
 // mayAccept reports whether read is in the share that the leader id has recently advertised.
 func (s *Server) mayAccept(read *servedRead, id identity.ID) bool {
 	state := &s.openPeer(id).asLeader
-	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read.id, id, state.shares, read.isPooled)
+	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read.id, id, state.share)
 }
 
 func (s *Server) relayRead(read *servedRead, slot int) {
 	leader := read.config.Contact(slot)
-	r := &relay{relayKey: relayKey{leader: leader.ID}, read: read, slot: slot, isPooled: read.isPooled, sentAt: s.env.Now()}
+	r := &relay{relayKey: relayKey{leader: leader.ID}, read: read, slot: slot, sentAt: s.env.Now()}
 	binary.LittleEndian.PutUint32(r.id[:], s.env.Random().Uint32())
+	r.rtt = s.estimateLeaderRTT(leader, read.isPooled) + s.transport.GetQueueDelay()
 	s.sendRelay(r)
-	r.rtt = s.estimateLeaderRTT(leader, r.isPooled) + s.transport.GetQueueDelay()
 	timeout := s.computeDueTime(r, s.load.roundTime) - r.sentAt + 2*fanout.ComputeLoadExtension(s.transport)
 	r.cancelTimeout = s.env.After(timeout, func() { s.repeatRelay(r) })
 	read.relay, s.relayed[r.relayKey] = r, r
@@ -63,30 +62,36 @@ func (s *Server) relayRead(read *servedRead, slot int) {
 
 // computeDueTime returns when the result of r is late, if a local round takes roundTime.
 func (s *Server) computeDueTime(r *relay, roundTime time.Duration) time.Duration {
-	dueAt := r.sentAt + r.rtt + max(minRoundAllowance, rpc.AddTimeoutMargin(roundTime)+rpc.TimeoutMargin)
-	if r.isPooled {
-		// The leader's processor is busy too.
-		dueAt += s.computeHoldLimit() * 3 / 2
+	dueAt := r.sentAt + r.rtt + computeAllowance(roundTime)
+	if r.read.isPooled {
+		dueAt += s.computeHoldLimit()
 	}
 	return dueAt
+}
+
+// computeAllowance returns the time that a leader may take for a round, if a local one takes roundTime.
+func computeAllowance(roundTime time.Duration) time.Duration {
+	return max(minRoundAllowance, rpc.AddTimeoutMargin(roundTime)+rpc.TimeoutMargin)
 }
 
 // repeatRelay makes a leader whose result was lost send it again. The leader is late only if a third member answers a ping
 // in the meantime, or else the cause is a queue that a further round would prolong.
 func (s *Server) repeatRelay(r *relay) {
 	config, sentAt := r.read.config, s.env.Now()
-	if s.rateCandidates(config)[r.slot] == suspected && r.read.result == nil {
+	if s.rateCandidates(config)[r.slot] >= convictionWeight && r.read.result == nil {
 		s.leadRead(r.read, 0)
 		return
 	}
-	if r.isPooled && !env.TryStartInterval(s.env, &s.openPeer(r.leader).asLeader.repeatedAt, s.computeHoldLimit()) {
+	if r.read.isPooled && !env.TryStartInterval(s.env, &s.openPeer(r.leader).asLeader.repeatedAt, s.computeHoldLimit()) {
 		return
 	}
 	s.sendRelay(r)
 	r.isRepeated = true
 	awaitResult := func(pingTime time.Duration) {
-		dueAt := sentAt + max(rpc.AddTimeoutMargin(r.rtt), 2*pingTime) + fanout.ComputeLoadExtension(s.transport)
-		r.cancelTimeout = s.env.After(max(dueAt-s.env.Now(), 0), func() { s.handleFailure(r, 1) })
+		// Without a third copy, the loss of two datagrams would accuse an honest leader.
+		s.sendRelay(r)
+		timeout := max(rpc.AddTimeoutMargin(r.rtt), pingTime) + fanout.ComputeLoadExtension(s.transport)
+		r.cancelTimeout = s.env.After(timeout, func() { s.handleFailure(r, 1) })
 	}
 	others := slices.DeleteFunc(slices.Collect(config.Monitors().Without(r.slot).All()), func(slot int) bool { return config.Members[slot].ID == s.transport.Self() })
 	if len(others) == 0 {
@@ -103,7 +108,10 @@ func (s *Server) repeatRelay(r *relay) {
 
 func (s *Server) sendRelay(r *relay) {
 	read := r.read
-	s.transport.Send(read.config.Contact(r.slot), &message.RelayedRead{ID: r.id, ReadSubject: read.ReadSubject, Ref: read.config.Ref, IsPooled: r.isPooled})
+	s.transport.Send(read.config.Contact(r.slot), &message.RelayedRead{
+		ID: r.id, ReadSubject: read.ReadSubject, Ref: read.config.Ref, IsPooled: read.isPooled,
+		DelayMillis: message.ToMillis(read.delay + s.env.Now() - read.createdAt + r.rtt),
+	})
 }
 
 // estimateLeaderRTT returns the longest round trip to leader that is excusable, and measures it if it is unknown.
@@ -133,7 +141,7 @@ func (s *Server) handleRelayedResults(request *rpc.Request, m *message.RelayedRe
 			continue
 		}
 		state := &s.openPeer(request.From).asLeader
-		state.shares, state.advertisedAt = m.Shares, s.env.Now()
+		state.share, state.advertisedAt = m.Share, s.env.Now()
 		if answer.Result == nil {
 			s.handleDecline(r)
 		} else {
@@ -163,7 +171,8 @@ func (s *Server) handleResult(r *relay, result *message.ReadResult) {
 	case s.isCompleteResult(read, result):
 		r.answeredAt = s.env.Now()
 		s.rateResult(r)
-		if s.endRelay(r); read.result == nil {
+		s.endRelay(r)
+		if read.result == nil {
 			read.supplier = r
 			s.deliverResult(read, result, true)
 		}

@@ -32,9 +32,7 @@ type round struct {
 	// usefulByRead holds the voters that each read can count, and open the indexes of the reads that have too few.
 	usefulByRead []ring.Slots
 	open         []int
-	proofs       *voteauth.Round
-	// items are those of a member that agrees with the leader.
-	items []voteauth.Item
+	proofs       voteauth.Round
 	// request has abbreviated keys, and wholeRequest has none.
 	request, wholeRequest *message.Round
 	keyHash               [4]byte
@@ -59,15 +57,15 @@ type round struct {
 func (s *Server) startRound(reads []*servedRead) {
 	config := reads[0].config
 	r := &round{
-		server: s, config: config, reads: reads, proofs: voteauth.NewRound(s.networkID), startedAt: s.env.Now(),
+		server: s, config: config, reads: reads, startedAt: s.env.Now(),
 		voteCount: min(cmp.Or(reads[0].voteCount, config.Quorum()), config.Quorum()),
 	}
 	r.hedger = fanout.NewHedger(s.env, s.transport, r.advance)
-	r.buildRequests()
-	s.countReads(&s.load.roundDemand, config, len(reads))
+	items := r.buildRequests()
+	s.addDemand(config, len(reads))
 	self := config.FindSlot(s.transport.Self())
 	if self >= 0 && !reads[0].skipped.Has(self) {
-		r.addVotes(self, &message.RoundReply{UtilizationPercent: uint8(100 * s.getOwnUtilization()), Authenticator: s.signer.Authenticate(r.items)})
+		r.addVotes(self, &message.RoundReply{UtilizationPercent: uint8(100 * s.getOwnUtilization()), Authenticator: s.signer.Authenticate(items)})
 	}
 	var excluded []int
 	for slot := range (config.AllSlots() &^ r.answered &^ reads[0].skipped).All() {
@@ -85,8 +83,8 @@ func (s *Server) startRound(reads []*servedRead) {
 	r.advance()
 }
 
-// buildRequests casts the local votes, which are the base of all others.
-func (r *round) buildRequests() {
+// buildRequests casts the local votes, which are the base of all others, and returns their items.
+func (r *round) buildRequests() (items []voteauth.Item) {
 	s := r.server
 	r.wholeRequest = &message.Round{Ref: r.config.Ref}
 	binary.LittleEndian.PutUint16(r.wholeRequest.Salt[:], uint16(s.env.Random().Uint32()))
@@ -96,7 +94,7 @@ func (r *round) buildRequests() {
 	for readIndex, read := range r.reads {
 		r.open = append(r.open, readIndex)
 		votes := s.castVotes(&read.ReadSubject, r.config.Ref)
-		r.results, r.items = append(r.results, message.ReadResult{Ref: r.config.Ref, Base: votes}), append(r.items, read.BuildItem(votes))
+		r.results, items = append(r.results, message.ReadResult{Ref: r.config.Ref, Base: votes}), append(items, read.BuildItem(votes))
 		subjects = append(subjects, read.ReadSubject)
 		whole := message.RoundRead{Challenge: read.Challenge, ReadTerms: read.ReadTerms}
 		short := whole
@@ -110,6 +108,7 @@ func (r *round) buildRequests() {
 	}
 	r.request, r.keyHash = new(*r.wholeRequest), r.wholeRequest.HashKeys(subjects)
 	r.request.Reads = abbreviated
+	return items
 }
 
 // askFirstMembers asks the fastest reliable members, all unmeasured ones, and a few whose probe is due.
@@ -145,7 +144,8 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 	s, voter := r.server, r.voters[slot]
 	sentAt := s.env.Now() + s.transport.GetQueueDelay()
 	voter.noteQuery(sentAt)
-	if r.asked = r.asked.With(slot); isCounted {
+	r.asked = r.asked.With(slot)
+	if isCounted {
 		r.counted = r.counted.With(slot)
 	}
 	wait := r.hedger.Add(voter.estimateTimeout() + 2*s.transport.GetQueueDelay())
@@ -176,16 +176,14 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 // addVotes records the reply of slot in each result.
 func (r *round) addVotes(slot int, reply *message.RoundReply) {
 	r.answered, r.reports = r.answered.With(slot), append(r.reports, reply.UtilizationPercent)
-	items := r.items
-	if len(reply.Deltas) > 0 {
-		items = slices.Clone(items)
+	if !r.proofs.Add(slot, len(r.reads), reply.Authenticator) {
+		return
 	}
 	for index := range r.results {
 		var delta message.VoteDelta
 		result := &r.results[index]
 		if index < len(reply.Deltas) {
 			delta = reply.Deltas[index]
-			items[index] = r.reads[index].BuildItem(delta.ListVotes(result.Base))
 		}
 		setIndex := slices.IndexFunc(result.Sets, func(set message.VoterSet) bool {
 			return set.Differing == delta.Differing && slices.Equal(set.Votes, delta.Votes)
@@ -195,7 +193,6 @@ func (r *round) addVotes(slot int, reply *message.RoundReply) {
 		}
 		result.Sets[setIndex].Voters = result.Sets[setIndex].Voters.With(slot)
 	}
-	r.proofs.Add(slot, r.config.Members[slot].ID, items, reply.Authenticator)
 	r.updateUseful()
 }
 
@@ -217,27 +214,9 @@ func (r *round) updateUseful() {
 	}
 }
 
-// discardInvalid removes the votes whose authenticators the leader can tell to be invalid.
-func (r *round) discardInvalid() {
-	invalid := r.proofs.Check()
-	if invalid == 0 {
-		return
-	}
-	for _, result := range r.results {
-		for index := range result.Sets {
-			result.Sets[index].Voters &^= invalid
-		}
-	}
-	r.updateUseful()
-}
-
 // advance publishes each result that has enough votes, and asks further members if too few replies are pending for the others.
 func (r *round) advance() {
-	isComplete := func(index int) bool { return r.usefulByRead[index].Count() >= r.voteCount }
-	if slices.ContainsFunc(r.open, isComplete) {
-		r.discardInvalid()
-		r.finishReads(slices.DeleteFunc(slices.Clone(r.open), func(index int) bool { return !isComplete(index) }), true)
-	}
+	r.finishReads(slices.DeleteFunc(slices.Clone(r.open), func(index int) bool { return r.usefulByRead[index].Count() < r.voteCount }), true)
 	if len(r.open) > 0 {
 		r.askFurtherMembers()
 		if r.openCallCount == 0 {
@@ -290,7 +269,8 @@ func (r *round) askFurtherMembers() {
 			return
 		}
 		isCounted := r.voters[slot].failureScore <= maxReliableScore
-		if r.askMember(slot, r.request, isCounted); isCounted {
+		r.askMember(slot, r.request, isCounted)
+		if isCounted {
 			missingCount--
 		}
 	}
@@ -317,7 +297,8 @@ func (r *round) finishReads(indexes []int, isComplete bool) {
 	if isComplete || !r.hasReported {
 		r.publishResults(indexes, isComplete)
 	}
-	if r.open = slices.DeleteFunc(r.open, func(index int) bool { return slices.Contains(indexes, index) }); len(r.open) == 0 {
+	r.open = slices.DeleteFunc(r.open, func(index int) bool { return slices.Contains(indexes, index) })
+	if len(r.open) == 0 {
 		r.hedger.Stop()
 	}
 	r.updateUseful()
@@ -337,16 +318,15 @@ func (r *round) finishReads(indexes []int, isComplete bool) {
 
 // publishResults sends the votes so far on the reads with indexes.
 func (r *round) publishResults(indexes []int, isComplete bool) {
-	r.discardInvalid()
-	if r.hasReported = r.hasReported || !isComplete; !isComplete && len(indexes) == len(r.reads) && r.reads[0].voteCount == 0 {
+	r.hasReported = r.hasReported || !isComplete
+	if !isComplete && len(indexes) == len(r.reads) && r.reads[0].voteCount == 0 {
 		r.server.load.failedAt = r.server.env.Now()
 	}
 	var reads []*servedRead
 	var results []*message.ReadResult
 	for _, index := range indexes {
 		result := r.results[index]
-		result.Sets = slices.DeleteFunc(slices.Clone(result.Sets), func(set message.VoterSet) bool { return set.Voters == 0 })
-		result.Proof = r.proofs.Prove(index, r.answered)
+		result.Sets, result.Proof = slices.Clone(result.Sets), r.proofs.Prove(index)
 		reads, results = append(reads, r.reads[index]), append(results, &result)
 	}
 	r.server.publishResults(reads, results, isComplete || r.openCallCount == 0)
@@ -354,7 +334,6 @@ func (r *round) publishResults(indexes []int, isComplete bool) {
 
 // rateMembers counts silence, and votes that no read could use, as failures. If most members have failed, the leader is the likely cause.
 func (r *round) rateMembers() {
-	r.discardInvalid()
 	var useful ring.Slots
 	for _, voters := range r.usefulByRead {
 		useful |= voters

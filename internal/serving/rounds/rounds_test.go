@@ -199,7 +199,7 @@ func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 	g.runReads(warmUpReadCount, 100*time.Millisecond)
 	first := slices.IndexFunc(g.members, func(p *static.Peer) bool { return static.CountSent([]*static.Peer{p}, "round") > 0 })
 	accuser := g.members[(first+1)%ring.MaxMonitors]
-	accusation := &message.Accusation{Ref: g.proof.Config().Ref, Leader: g.members[first].Endpoint.Self(), Seconds: 60}
+	accusation := &message.Accusation{Ref: g.proof.Config().Ref, Leaders: ring.Slots(0).With(first)}
 	sendAccusation := func(accuser *static.Peer) {
 		for slot := range g.proof.Config().Monitors().All() {
 			accuser.Endpoint.Send(g.proof.Config().Contact(slot), accusation)
@@ -215,8 +215,8 @@ func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 	require.NotZero(t, countRounds(first), "a client has no say")
 	sendAccusation(accuser)
 	require.Zero(t, countRounds(first))
-	// A monitor can displace only one leader.
-	accusation.Leader = g.members[(first+2)%ring.MaxMonitors].Endpoint.Self()
+	// Each accusation replaces the previous one.
+	accusation.Leaders = ring.Slots(0).With((first + 2) % ring.MaxMonitors)
 	sendAccusation(accuser)
 	require.NotZero(t, countRounds(first))
 	require.Equal(t, 2, g.countLeaders())
@@ -331,7 +331,7 @@ func TestKeyWithoutAQuorumDelaysNoOtherReadOfItsRound(t *testing.T) {
 	g.runReads(warmUpReadCount, 300*time.Millisecond)
 	g.addReader().Client.Get(g.records[63].Key(), lookup.GetOptions{}, func(lookup.GetResult) {})
 	latencies, _ := g.runReads(1, 0)
-	require.Less(t, latencies[0], maxIdleLatency+rounds.BusyHold)
+	require.Less(t, latencies[0], maxIdleLatency+rounds.BusyBudget)
 }
 
 func TestEntryTakesOverAllReadsOfASilentLeader(t *testing.T) {
@@ -348,7 +348,7 @@ func TestReplacementsOfSilentEntriesRelayAPooledRead(t *testing.T) {
 	g := startGroup(t)
 	setUtilization(g.members, 0.5)
 	g.runReads(warmUpReadCount, 100*time.Millisecond)
-	for _, entry := range g.addReader().Router.ListEntries(g.records[0].Key())[:message.MaxPooledEntries] {
+	for _, entry := range g.addReader().Router.ListEntries(g.records[0].Key())[:3] {
 		g.members[g.proof.Config().FindSlot(entry.ID)].Intercept = func(request *rpc.Request) bool {
 			_, isRead := request.Message.(*message.SharedRead)
 			return isRead

@@ -9,8 +9,8 @@
 // The share of pooled reads and that time follow the utilization that the members report. Each leader accepts the share
 // of the reads that its uplink can carry, and the rest goes to the next candidate.
 //
-// A client reads from a group too rarely to learn who is faulty. An entry sees its leader's result for every read, and passes over
-// a leader that is slower than its own rounds.
+// A client reads from a group too rarely to learn who is faulty. An entry sees its leader's result for every read, and accuses
+// a leader that is slower than its own rounds. All entries rank the candidates by the same accusations.
 //
 // All of this affects only speed. Package voteauth lets the client verify each vote, and spec/rounds.pml is the model.
 package rounds
@@ -52,8 +52,8 @@ type Server struct {
 	queues  map[ring.Ref]*queue
 	peers   *lru.Cache[identity.ID, *peerState]
 	load    loadState
-	// announcements holds the time of the latest announceCongestion in each configuration.
-	announcements *lru.Cache[ring.Ref, time.Duration]
+	// announcements holds the latest Accusation of the local peer in each configuration.
+	announcements *lru.Cache[ring.Ref, announcement]
 }
 
 // Serve registers a Server in mux.
@@ -62,7 +62,7 @@ func Serve(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, key *id
 		env: e, transport: t, networkID: networkID, signer: voteauth.NewSigner(key, networkID), voter: voter,
 		reads: map[ring.Hash]*servedRead{}, relayed: map[relayKey]*relay{}, queues: map[ring.Ref]*queue{},
 		peers: lru.New[identity.ID, *peerState](maxPeers), load: loadState{share: 1},
-		announcements: lru.New[ring.Ref, time.Duration](maxPeers / ring.MaxGroupSize),
+		announcements: lru.New[ring.Ref, announcement](maxPeers / ring.MaxGroupSize),
 	}
 	rpc.Handle(mux, s.handleSharedRead)
 	rpc.Handle(mux, s.handleRelayedRead)
@@ -97,7 +97,8 @@ type servedRead struct {
 	createdAt time.Duration
 	// cause is the first request for the read. Its source pays for the upload.
 	cause *rpc.Request
-	// voteCount and skipped are as in message.SharedRead.
+	// delay, voteCount and skipped are as in message.SharedRead.
+	delay     time.Duration
 	voteCount int
 	skipped   ring.Slots
 

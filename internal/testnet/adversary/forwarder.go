@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
@@ -41,6 +42,8 @@ const (
 	resultDelay = 80 * time.Millisecond
 	// rareDropShare is the largest share of lost results that an entry takes for chance.
 	rareDropShare = 0.04
+	// retaliationInterval keeps colluders that have not recognized each other from an endless exchange.
+	retaliationInterval = 10 * time.Second
 )
 
 // answerRound lets the tactics for single reads falsify the votes of a round. A tactic from markRound alters the whole reply.
@@ -89,7 +92,7 @@ func attractReads(m message.Message) *message.RelayedResults {
 	if !isResults {
 		return nil
 	}
-	return &message.RelayedResults{Shares: message.Shares{Near: message.FullShare, Pooled: message.FullShare}, Results: slices.Clone(results.Results)}
+	return &message.RelayedResults{Share: message.FullShare, Results: slices.Clone(results.Results)}
 }
 
 func withholdResults(_ *Colluder, _ ring.Contact, m message.Message) bool {
@@ -192,7 +195,7 @@ func falsifyAck(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 	if isAck {
 		falsified := *ack
 		falsified.Ref.Epoch++
-		falsified.HoldMillis = math.MaxUint16
+		falsified.ResultMillis = math.MaxUint16
 		request.Reply(&falsified)
 	}
 	return isAck
@@ -204,15 +207,23 @@ func ignoreAccusation(_ *Colluder, request *rpc.Request) bool {
 	return isAccusation
 }
 
-// accuseInReturn answers an accusation of the colluder with one of the accuser, for the longest time.
+// accuseInReturn answers an accusation of the colluder with one of the accuser, or of all honest monitors.
 func accuseInReturn(c *Colluder, request *rpc.Request) bool {
 	m, isAccusation := request.Message.(*message.Accusation)
 	if !isAccusation {
 		return false
 	}
-	if route := c.node.Router.FindRef(m.Ref); route != nil && m.Leader == c.key.ID() && !c.isColluder(request.From) {
+	route := c.node.Router.FindRef(m.Ref)
+	isAccused := route != nil && slices.Contains(slices.Collect(m.Leaders.All()), route.Config.FindSlot(c.key.ID()))
+	if isAccused && !c.isColluder(request.From) && env.TryStartInterval(c.env, &c.retaliatedAt, retaliationInterval) {
+		accusation, accusesAll := &message.Accusation{Ref: m.Ref}, c.env.Random().IntN(2) == 0
 		for slot := range route.Monitors.All() {
-			c.transport.Send(route.Contact(slot), &message.Accusation{Ref: m.Ref, Leader: request.From, Seconds: math.MaxUint16})
+			if id := route.Config.Members[slot].ID; id == request.From || accusesAll && !c.isColluder(id) {
+				accusation.Leaders = accusation.Leaders.With(slot)
+			}
+		}
+		for slot := range route.Monitors.All() {
+			c.transport.Send(route.Contact(slot), accusation)
 		}
 	}
 	c.dispatch(request)
