@@ -69,8 +69,9 @@ type batcher struct {
 }
 
 // Serve registers in mux the handler with which the peer acts as an aggregator, within
-// a share of uploadLimit bytes per second.
-func (c *Client) Serve(mux *rpc.Mux, uploadLimit int) (setUploadLimit func(int)) {
+// a share of uploadLimit bytes per second. Members behind NAT open a mapping to the result of getAddress.
+func (c *Client) Serve(mux *rpc.Mux, uploadLimit int, getAddress func() netip.AddrPort) (setUploadLimit func(int)) {
+	c.getAddress = getAddress
 	batchers := lru.New[batcherKey, *batcher](maxAggregatedKeys)
 	a := &aggregator{client: c, batchers: batchers, sourceUploads: lru.New[netip.AddrPort, ratelimit.Bucket](maxSources)}
 	a.setUploadLimit(uploadLimit)
@@ -137,7 +138,7 @@ func (a *aggregator) refuseRequest(request *rpc.Request, m *message.AttestReques
 	}
 	refusal := &message.KeyHot{}
 	if !m.IsFromLeaf && m.Tier < message.TierLeaf {
-		refusal = a.client.suggestAggregators(m.Key, m.Tier+1, 1)
+		refusal = a.client.BuildHint(m.Key, m.Tier+1, 1)
 	}
 	request.Reply(refusal)
 }
@@ -177,7 +178,7 @@ func (a *aggregator) openBatcher(id batcherKey) *batcher {
 func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
 	if !id.isRoot {
 		u := a.client.newUpstream(id.key, leafInterval)
-		u.isLeaf, u.usesRoutes = true, true
+		u.isLeaf, u.usesDirectory = true, true
 		return u.queue
 	}
 	q := &nonceQueue{client: a.client, key: id.key, interval: rootInterval}

@@ -15,9 +15,10 @@
 package aggregation
 
 import (
+	"net/netip"
+
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
-	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
@@ -33,8 +34,8 @@ type Client struct {
 	network   *ring.Network
 	router    *routing.Router
 	hotKeys   *lru.Cache[keyspace.Key, *hotKey]
-	// tierSearches limits the searches of suggestAggregators.
-	tierSearches ratelimit.Bucket
+	// getAddress returns the address of the local peer, or zero. Serve sets it.
+	getAddress func() netip.AddrPort
 }
 
 // NewClient returns a Client.

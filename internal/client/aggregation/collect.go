@@ -1,7 +1,6 @@
 package aggregation
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -37,10 +36,8 @@ type collection struct {
 	target *routing.Route
 	key    keyspace.Key
 	root   ring.Hash
-	// address is the local peer's, or zero.
-	address netip.AddrPort
-	held    quorum.Candidates
-	onDone  func(attested)
+	held   quorum.Candidates
+	onDone func(attested)
 	// deadline is the expiry time that the members are asked about, or zero. It changes at most once.
 	deadline           uint64
 	hasChangedDeadline bool
@@ -63,7 +60,6 @@ func (c *Client) collectAttestation(target *routing.Route, key keyspace.Key, roo
 		// These votes also show that a newer version with a later expiry is live.
 		x.deadline = held.ExpiresAt
 	}
-	x.address = c.findRootAddress(key, target.Config.Prefix)
 	for slot := range target.Config.Members {
 		x.askMember(slot, false)
 	}
@@ -83,18 +79,6 @@ func (x *collection) askAgain() {
 	}
 }
 
-// findRootAddress returns the address under which the local peer is a root aggregator of key, or zero.
-func (c *Client) findRootAddress(key keyspace.Key, home keyspace.Prefix) netip.AddrPort {
-	for _, tierKey := range listTierKeys(key, home, message.TierRoot) {
-		if group := c.router.FindRoute(tierKey); group != nil {
-			if slot := group.Config.FindSlot(c.transport.Self()); slot >= 0 {
-				return group.Config.Members[slot].Address
-			}
-		}
-	}
-	return netip.AddrPort{}
-}
-
 func (x *collection) stop() {
 	x.isDone = true
 	for _, cancel := range x.cleanups {
@@ -108,7 +92,7 @@ func (x *collection) isNewer(slot int) bool {
 
 func (x *collection) askMember(slot int, withRecord bool) {
 	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.Config.Ref}, Key: x.key, NeedsValue: withRecord, Known: x.held.Complete.Version, Deadline: x.deadline}
-	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.address}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
+	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.client.getAddress()}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
 	x.cleanups = append(x.cleanups, rpc.Call(x.client.transport, x.target.Config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
 		if err == nil {
 			x.handleVoteReply(slot, voteReply)

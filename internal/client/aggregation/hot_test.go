@@ -259,23 +259,6 @@ func TestReaderWithoutRouteTakesItFromAnAggregator(t *testing.T) {
 	require.NotZero(t, static.CountSent(h.Members, "route_reply"))
 }
 
-func TestCongestedMemberSendsNoWholeRouteWhileItSheds(t *testing.T) {
-	h, saved := static.NewHotRing(t, signPresence)
-	member, reader := h.Members[0], h.AddReader()
-	fetchRoute := func() error {
-		for member.Endpoint.GetQueueDelay() < 300*time.Millisecond {
-			member.Endpoint.Send(h.Proofs[1].Config().Contact(0), &message.RouteReply{Delta: make([]byte, 1000)})
-		}
-		return static.Await(h.Cluster, func(onDone func(error)) {
-			request, options := &message.RouteRequest{Target: saved.Key().Prefix(ring.MaxDepth)}, rpc.CallOptions{Timeout: 2 * time.Second, Once: true}
-			reader.Endpoint.Call(h.Proofs[0].Config().Contact(0), request, options, func(_ message.Message, err error) { onDone(err) })
-		})
-	}
-	require.NoError(t, fetchRoute())
-	suggestRoots(member, saved.Key())
-	require.ErrorIs(t, fetchRoute(), rpc.ErrTimeout)
-}
-
 func TestRefusalsLeadToTheNextTier(t *testing.T) {
 	for _, servingTier := range []message.Tier{message.TierInnerLeaf, message.TierLeaf} {
 		h, saved := static.NewHotRing(t, signPresence)

@@ -124,7 +124,7 @@ func (r *Read) reviewHints(tier message.Tier) {
 		return
 	}
 	r.Ask(tier)
-	r.hot.upstream.usesRoutes, r.hot.hotUntil = true, max(r.hot.hotUntil, e.Now()+fallbackDelay)
+	r.hot.upstream.usesDirectory, r.hot.hotUntil = true, max(r.hot.hotUntil, e.Now()+fallbackDelay)
 	r.hot.upstream.fillWidth()
 	r.reader.HandleHotKey()
 }
@@ -164,7 +164,7 @@ func (r *Read) Ask(tier message.Tier) {
 	r.trace.Emit(tracing.Query, identity.ID{}, "key is hot, ask an aggregator")
 	r.cancelNonce = hot.upstream.queue.addNonce(nonce, func(result attested, _ []ring.Hash) {
 		if len(r.hinters) > 1 || len(result.Path) >= minSharedPathLength {
-			hot.upstream.usesRoutes, hot.hotUntil = true, c.env.Now()+hotLifetime
+			hot.upstream.usesDirectory, hot.hotUntil = true, c.env.Now()+hotLifetime
 		}
 		r.reader.AddAttestation(result.record, result.tally)
 	})

@@ -3,84 +3,60 @@ package aggregation
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
-	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/network/routing"
 )
 
 const (
-	// maxTierRouteAge is the time without confirmation after which the route of a tier's group is refreshed.
-	maxTierRouteAge = 2 * time.Minute
+	// rootGroupCount groups hold the roots that leaves ask. One root serves about six leaves.
+	rootGroupCount = 4
 	// maxAggregatorDraws limits the draws for one sample.
 	maxAggregatorDraws = 16
 )
 
-var (
-	// tierGroupCounts holds the number of groups whose monitors form each tier. One root serves about
-	// six leaves. The inner leaves are fewer, so that their batches leave the roots some capacity.
-	tierGroupCounts = [...]uint64{message.TierRoot: 3, message.TierInnerLeaf: 10, message.TierLeaf: 16}
-	// tierSearchRate limits the searches for the routes from which a peer suggests aggregators.
-	tierSearchRate = ratelimit.Rate{Interval: time.Second, Burst: 8}
-)
+// readerGroupCounts holds the number of groups whose monitors serve the readers of each tier. Every root that is in use costs the
+// members three signed votes a second, so readers share few. The inner leaves leave the roots some capacity.
+var readerGroupCounts = [...]uint64{message.TierRoot: 1, message.TierInnerLeaf: 10, message.TierLeaf: 24}
 
-// listTierKeys returns one key of each group of a tier. The groups are consecutive ranges of the
-// same size as home, the range of key, from a position that key selects.
-func listTierKeys(key keyspace.Key, home keyspace.Prefix, tier message.Tier) (keys []keyspace.Key) {
+// pool holds the aggregators of key in one tier: the monitors of groupCount consecutive groups, from a position that key selects.
+type pool struct {
+	client     *Client
+	key        keyspace.Key
+	tier       message.Tier
+	groupCount uint64
+}
+
+// drawGroupKey returns a key of a random group of p. That is not the group of p.key, unless the ring has no other.
+func (p pool) drawGroupKey() keyspace.Key {
+	home := p.key.Prefix(p.client.router.EstimateDepth())
+	if route := p.client.router.FindRoute(p.key); route != nil {
+		home = route.Config.Prefix
+	}
 	if home.Length == 0 {
-		return []keyspace.Key{key}
+		return p.key
 	}
-	otherCount, first := uint64(1)<<home.Length-1, uint64(binary.BigEndian.Uint32(key[8:]))
-	if tier != message.TierRoot {
-		first += tierGroupCounts[message.TierRoot]
+	index := uint64(binary.BigEndian.Uint32(p.key[8:])) + p.client.env.Random().Uint64N(p.groupCount)
+	if p.tier != message.TierRoot {
+		index += rootGroupCount
 	}
-	for index := range min(tierGroupCounts[tier], otherCount) {
-		distance := 1 + (first+index)%otherCount
-		keys = append(keys, keyspace.Prefix{Bits: home.Bits + distance<<(keyspace.MaxPrefixLength-home.Length)}.FirstKey())
-	}
-	return keys
+	distance := 1 + index%(1<<home.Length-1)
+	return keyspace.Prefix{Bits: home.Bits + distance<<(keyspace.MaxPrefixLength-home.Length)}.FirstKey()
 }
 
-// tierRoutes is what the route cache holds of one tier.
-type tierRoutes struct {
-	client *Client
-	// home is the route of the key, or nil.
-	home *routing.Route
-	// groups holds the routes that have monitors, and outdated a key of each missing or old route.
-	groups   []*routing.Route
-	outdated []keyspace.Key
-}
-
-func (c *Client) findTierRoutes(key keyspace.Key, tier message.Tier) tierRoutes {
-	t, home := tierRoutes{client: c, home: c.router.FindRoute(key)}, key.Prefix(c.router.EstimateDepth())
-	if t.home != nil {
-		home = t.home.Config.Prefix
-	}
-	tierKeys := listTierKeys(key, home, tier)
-	for _, tierKey := range tierKeys[:min(len(tierKeys), int(tierGroupCounts[tier]))] {
-		group := c.router.FindRoute(tierKey)
-		if group != nil && group.Monitors&group.Config.Reachable() != 0 {
-			t.groups = append(t.groups, group)
-		}
-		if group == nil || !group.IsConfirmedSince(c.env.Now()-maxTierRouteAge) {
-			t.outdated = append(t.outdated, tierKey)
-		}
-	}
-	return t
-}
-
-// sampleAggregators returns up to count distinct random aggregators. Only in a small tier does it
+// sampleAggregators returns up to count distinct random aggregators from the directory. Only in a small pool does it
 // resort to members of the key's group, which have no upload to spare, and to those that isUnused rejects.
-func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
-	for draw := 0; draw < maxAggregatorDraws && len(sample) < count && len(t.groups) > 0; draw++ {
-		group := t.groups[t.client.env.Random().IntN(len(t.groups))]
-		slots := slices.Collect((group.Monitors & group.Config.Reachable()).All())
-		drawn := group.Config.Members[slots[t.client.env.Random().IntN(len(slots))]]
-		isSuitable := isUnused(drawn.ID) && (t.home == nil || t.home.Config.FindSlot(drawn.ID) < 0)
+func (p pool) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
+	home := p.client.router.FindRoute(p.key)
+	for draw := 0; draw < maxAggregatorDraws && len(sample) < count; draw++ {
+		monitors := p.client.router.ListReachableMonitors(p.drawGroupKey())
+		if len(monitors) == 0 {
+			continue
+		}
+		drawn := monitors[p.client.env.Random().IntN(len(monitors))]
+		isSuitable := isUnused(drawn.ID) && (home == nil || home.Config.FindSlot(drawn.ID) < 0)
 		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {
 			sample = append(sample, drawn)
 		}
@@ -88,32 +64,8 @@ func (t tierRoutes) sampleAggregators(count int, isUnused func(identity.ID) bool
 	return sample
 }
 
-// searchRoute searches for a random route of t.outdated, which must not be empty.
-func (t tierRoutes) searchRoute(onDone func(*routing.Route, error)) {
-	key, options := t.outdated[t.client.env.Random().IntN(len(t.outdated))], routing.SearchOptions{ConfirmationCount: 1}
-	if t.client.router.FindRoute(key) == nil {
-		options = routing.SearchOptions{Width: routing.MaxWidth}
-	}
-	t.client.router.Search(key, options, onDone)
-}
-
-// BuildHint returns the reply with which the local member sheds a read of key. It names up to
-// count aggregators of tier.
+// BuildHint returns the reply with which the local member sheds a read of key. It names up to count aggregators of tier.
 func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
-	c.router.NoteHotKey()
-	return c.suggestAggregators(key, tier, count)
-}
-
-// suggestAggregators names up to count random aggregators of key in tier, and none until the first
-// route of the tier has arrived.
-func (c *Client) suggestAggregators(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
-	return &message.KeyHot{Tier: tier, Aggregators: c.findTierRoutes(key, tier).suggestMembers(count)}
-}
-
-// suggestMembers returns up to count random aggregators, and searches for an outdated route of t.
-func (t tierRoutes) suggestMembers(count int) []ring.Member {
-	if c := t.client; len(t.outdated) > 0 && c.tierSearches.Take(c.env.Now(), tierSearchRate) {
-		t.searchRoute(func(*routing.Route, error) {})
-	}
-	return t.sampleAggregators(count, func(identity.ID) bool { return true })
+	readerPool := pool{c, key, tier, readerGroupCounts[tier]}
+	return &message.KeyHot{Tier: tier, Aggregators: readerPool.sampleAggregators(count, func(identity.ID) bool { return true })}
 }

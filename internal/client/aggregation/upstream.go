@@ -49,9 +49,9 @@ type upstream struct {
 	// refusalCounts counts the refusals in each tier that has a successor.
 	refusalCounts [message.TierLeaf]int
 	// suggested holds the aggregators that other peers have named.
-	// Without them, the upstream draws its own if usesRoutes is set.
-	suggested  []aggregatorContact
-	usesRoutes bool
+	// Without them, the upstream draws its own if usesDirectory is set.
+	suggested     []aggregatorContact
+	usesDirectory bool
 
 	// preferred delivered the latest attestation. It is zero after it has failed or refused.
 	preferred aggregatorContact
@@ -61,9 +61,10 @@ type upstream struct {
 	avoided []identity.ID
 	// failureCount counts failures and refusals since the latest attestation.
 	failureCount int
-	// isSearching is set during a search for a route of the tier, and isFetching while an aggregator
-	// is asked for that of the key.
-	isSearching, isFetching bool
+	// requestedAt is the time of the latest requestSuggestions.
+	requestedAt time.Duration
+	// isFetching is set while an aggregator is asked for the route of the key.
+	isFetching bool
 }
 
 func (c *Client) newUpstream(key keyspace.Key, interval time.Duration) *upstream {
@@ -87,7 +88,7 @@ func (u *upstream) handleRefusal(from aggregatorContact, refusal *message.KeyHot
 	if u.isLeaf || from.tier == message.TierLeaf {
 		return
 	}
-	u.usesRoutes = true
+	u.usesDirectory = true
 	u.addSuggestions(from.Address.Addr(), from.tier+1, refusal.Aggregators[:min(len(refusal.Aggregators), 1)])
 	u.refusalCounts[from.tier]++
 	if u.refusalCounts[from.tier] >= minTierRefusals {
@@ -110,36 +111,35 @@ func (u *upstream) chooseAggregator() (aggregatorContact, bool) {
 		return u.suggested[index], true
 	}
 	tier := max(u.hintedTier, u.minTier)
-	if !u.usesRoutes || !u.needsRequest(tier) {
+	if !u.usesDirectory || !u.needsRequest(tier) {
 		return aggregatorContact{}, false
 	}
-	t := u.queue.client.findTierRoutes(u.queue.key, tier)
-	u.updateRoutes(t)
-	sample := t.sampleAggregators(aggregatorSampleCount, u.isUnused)
+	candidates := pool{u.queue.client, u.queue.key, tier, readerGroupCounts[tier]}
+	if u.isLeaf {
+		candidates.groupCount = rootGroupCount
+	}
+	sample := candidates.sampleAggregators(aggregatorSampleCount, u.isUnused)
 	if len(sample) == 0 {
+		u.requestSuggestions(candidates)
 		return aggregatorContact{}, false
 	}
-	estimateRTT := func(member ring.Member) time.Duration {
-		return cmp.Or(u.queue.client.transport.GetLink(member.ID).RTT, rpc.AssumedRTT)
-	}
+	estimateRTT := func(member ring.Member) time.Duration { return u.queue.client.router.EstimateRTT(member.ToContact()) }
 	nearest := slices.MinFunc(sample, func(a, b ring.Member) int { return cmp.Compare(estimateRTT(a), estimateRTT(b)) })
 	return aggregatorContact{ring.Contact{ID: nearest.ID, Address: nearest.Address}, tier}, true
 }
 
-// updateRoutes searches for one route of t if it has none, or after a failure.
-func (u *upstream) updateRoutes(t tierRoutes) {
-	if len(t.outdated) == 0 || u.isSearching || u.failureCount == 0 && len(t.groups) > 0 {
+// requestSuggestions takes the entries of one group of candidates, which a client without a directory lacks.
+func (u *upstream) requestSuggestions(candidates pool) {
+	c := u.queue.client
+	if !env.TryStartInterval(c.env, &u.requestedAt, slowRetryDelay) {
 		return
 	}
-	u.isSearching = true
-	t.searchRoute(func(found *routing.Route, _ error) {
-		u.isSearching = false
-		if len(t.groups) == 0 && found != nil {
-			u.queue.scheduleBatch(0)
-		} else if len(t.groups) == 0 {
-			u.queue.scheduleBatch(slowRetryDelay)
+	c.env.After(attestTimeout, c.router.AwaitEntries(candidates.drawGroupKey(), nil, func(entries []routing.Entry) {
+		for _, entry := range entries {
+			u.addSuggestions(entry.Address.Addr(), candidates.tier, []ring.Member{entry.ToMember()})
 		}
-	})
+		u.fillWidth()
+	}))
 }
 
 // needsRequest reports whether fewer requests are open than tier allows, or none covers the latest batch.

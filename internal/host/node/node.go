@@ -182,7 +182,10 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	n.Replica = replica.New(e, wrappedTransport, mux, network.ID, n.store, n.Groups)
 	n.Rounds = rounds.Serve(e, wrappedTransport, mux, network.ID, options.Key, n.Replica)
 	n.Replica.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
-	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit)
+	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit, func() netip.AddrPort {
+		contact, _ := n.getContact()
+		return contact.Address
+	})
 	n.enrollment = registration.New(e, wrappedTransport, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.searchForSupervisor,
 		StartLeaseRequest: n.Groups.StartLeaseRequest,

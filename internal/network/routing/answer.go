@@ -2,9 +2,7 @@ package routing
 
 import (
 	"slices"
-	"time"
 
-	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/directory"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -13,24 +11,8 @@ import (
 	"pollen.example/pollen/internal/network/rpc"
 )
 
-const (
-	// hintMemory is how long after NoteHotKey the local member counts as the holder of a hot key.
-	hintMemory = 2 * time.Second
-	// Such a member sends no whole route while its upload queue exceeds maxHotRouteDelay.
-	maxHotRouteDelay = 200 * time.Millisecond
-)
-
-// NoteHotKey records that the local member has shed a read of a hot key.
-func (r *Router) NoteHotKey() { r.hintedAt = r.env.Now() }
-
-func (r *Router) isShedding() bool { return env.IsRecent(r.hintedAt, r.env.Now(), hintMemory) }
-
 func (r *Router) handleRouteRequest(request *rpc.Request, m *message.RouteRequest) {
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: estimateReplySize(m)}) {
-		return
-	}
-	if m.Held == nil && m.Exact == nil && r.isShedding() && r.transport.GetQueueDelay() > maxHotRouteDelay {
-		// Whole routes for a crowd would delay the hints that send it to the aggregators.
 		return
 	}
 	reply := new(message.RouteReply)

@@ -47,6 +47,20 @@ func (r *Router) ListEntries(key keyspace.Key) []Entry {
 	return r.rankEntries(row.Entries)
 }
 
+// ListReachableMonitors returns those of a confirmed route of key, or else of its row.
+func (r *Router) ListReachableMonitors(key keyspace.Key) (monitors []ring.Member) {
+	if route := r.FindRoute(key); route != nil && route.IsConfirmedSince(r.env.Now()-PageRefreshInterval) {
+		for slot := range route.Monitors.All() {
+			monitors = append(monitors, route.Config.Members[slot])
+		}
+	} else {
+		for _, entry := range r.ListEntries(key) {
+			monitors = append(monitors, entry.ToMember())
+		}
+	}
+	return slices.DeleteFunc(monitors, func(monitor ring.Member) bool { return !monitor.IsReachable() })
+}
+
 func (r *Router) rankEntries(contacts []ring.Contact) []Entry {
 	var entries, failed []Entry
 	for _, contact := range contacts {

@@ -73,8 +73,6 @@ type Router struct {
 	location    uint8
 	pages       pageSet
 	referrals   referralQueue
-	// hintedAt is when the local member last shed a read of a hot key.
-	hintedAt time.Duration
 	// peerBudget is for all requests of searches, and centralBudget also for those to bootstrap peers and supervisors.
 	peerBudget, centralBudget requestBudget
 	// running and waiting hold the unfinished searches.

@@ -22,6 +22,7 @@ const (
 )
 
 var (
+	// hotReadRate is the rate of one key at one entry up to which rounds are as fast as aggregators, for half the datagrams.
 	hotReadRate = ratelimit.Rate{Interval: 10 * time.Millisecond, Burst: 16}
 	// hotUploadRate is the upload that a member spends on all hot keys. Ordinary reads get what
 	// signed votes leave.
@@ -108,8 +109,8 @@ func (v *Replica) shedHotRead(request *rpc.Request, key keyspace.Key, isFallback
 	return true
 }
 
-// CountRead records a read of key in a round.
-func (v *Replica) CountRead(key keyspace.Key) { v.reads.countRead(key, v.env.Now()) }
+// CountRead does nothing: only the reads that arrive at an entry make a key hot.
+func (*Replica) CountRead(keyspace.Key) {}
 
 // ShedSharedRead reports whether to leave m unserved, and then points its sender to the aggregators. Those answer
 // neither several keys nor questions about the clock.

@@ -48,6 +48,7 @@ type Report struct {
 	UnpopularLookups Latency `json:"unpopular_lookups"`
 	AbsentLookups    Latency `json:"absent_lookups"`
 	ColdLookups      Latency `json:"cold_lookups"`
+	LoginLookups     Latency `json:"login_lookups"`
 	WatchUpdates     Latency `json:"watch_updates"`
 	Writes           Latency `json:"writes"`
 	StoredWrites     Latency `json:"stored_writes"`
@@ -134,6 +135,7 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		Lookups: NewLatency(run.Lookups), Writes: NewLatency(run.Writes), Joins: NewLatency(run.Joins),
 		PopularLookups: d.summarizeKeys(all, scenario.KeysPopular), UnpopularLookups: d.summarizeKeys(all, scenario.KeysUnpopular),
 		AbsentLookups: d.summarizeKeys(all, scenario.KeysAbsent),
+		LoginLookups:  d.summarizeClients(all, scenario.ClientsLogin),
 		ColdLookups:   d.summarizeClients(all, scenario.ClientsCold), WatchUpdates: d.summarizeClients(all, scenario.ClientsWatch),
 		StoredWrites: NewLatency(run.Writes), WriteFreezes: NewLatency(run.Freezes), Errors: d.Errors,
 		AuditedKeys: d.AuditedKeys, LookupStages: run.Stages.summarize(),

@@ -31,6 +31,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printLatency("Unpopular keys", r.UnpopularLookups)
 	printLatency("Absent lookups", r.AbsentLookups)
 	printLatency("Cold lookups", r.ColdLookups)
+	printLatency("Login lookups", r.LoginLookups)
 	printLatency("Watch updates", r.WatchUpdates)
 	printLatency("Writes", r.Writes)
 	printLatency("Joins", r.Joins)

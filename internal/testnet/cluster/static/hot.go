@@ -38,7 +38,7 @@ func NewHotRing(t *testing.T, createRecord func(*Cluster) *record.Record) (*HotR
 		key := MakeKey(uint64(index + 1))
 		h.Keys[key.ID()] = key
 		p.Voter.ServeHotKeys(p.Mux, key, p.Client.Aggregation().BuildHint)
-		p.Client.Aggregation().Serve(p.Mux, transport.DefaultUploadLimit)
+		p.Client.Aggregation().Serve(p.Mux, transport.DefaultUploadLimit, p.Address)
 		for _, proof := range h.Proofs {
 			p.Router.Add(proof)
 		}
