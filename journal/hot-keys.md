@@ -128,3 +128,24 @@ Two runs of each, with the cores swapped. The table has the share of successful 
 
 The load generator shared the core, and issued a different number of lookups in each run. Shedding shortens the recovery, and does not
 keep lookups working during such an overload. Writes are not dropped, because a preload relies on slow ones.
+
+## With shared rounds: keys that are not hot
+
+With 25,000 real peers, the top key had about 58 reads a second (computed), which its rounds can serve. Yet signed votes were 0.87 datagrams per peer-second: about 660 for each read that was shed.
+A member counted the reads in rounds, so one round with 16 of them made the key hot. Any entry with 50 ms of queue then shed, and 60 roots had almost nothing to batch. Now only the reads that arrive at an entry count.
+
+Simulated: `one_time_readers.toml` with 1,000 peers for 15 s, seed 1. Cells are p50 / p99 in ms, and all datagrams of the network for each read of the key.
+
+| Reads a second | Before | Only the entry's reads count | Never shed |
+|--:|--:|--:|--:|
+| 70 | 494 / 1,540; 361 | 524 / 1,520; 191 | The same |
+| 160 | Not run | 614 / 1,410; 228 (with a burst of 64) | 704 / 3,340; 126 |
+
+So aggregation stays: rounds alone miss the promise at 160 a second. Below about 400 it is still the dearer way, because each root that is in use costs 420 datagrams a second.
+
+| Also tried | Result |
+|---|---|
+| A shared read counts three times | The key was shed again at 70 a second: 450 / 1,010 ms, and 377 datagrams |
+| A burst of 64 instead of 16, and signed votes do not count | The onset of 2,000 reads a second behind NAT got slower: the group's other keys had a p99 of 7.1 s instead of 2.9. Entries with few readers went on serving. Removed |
+| Aggregators come from directory rows, instead of searches for the routes of each tier | Kept, as it deletes those searches. With the next row, the first 7 s of that onset have a p99 of 2,490 and 2,320 ms, against 2,550 and 2,640 (two seeds) |
+| A congested member sends whole routes again | Kept, as it deletes a special case. At 470 one-time reads a second, p99 was 1,970 ms against 2,040 |
