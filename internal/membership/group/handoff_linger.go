@@ -21,6 +21,10 @@ type lingering struct {
 // dropIfUnneeded drops a replaced membership after timing.Linger, unless it may hold the only evidence
 // of an activation. The others would then lack its retirement, and its promise to a recovery too.
 func (m *membership) dropIfUnneeded() {
+	// A member of an unproven recovery pulls nothing else, and may have promised after the activation was announced.
+	if m.proof == nil && m.promised != nil && !m.isReplaced() && m.tryStartInterval(&m.pulledAt, m.timing.Batch) {
+		m.manager.pull(m.promised)
+	}
 	if !m.isReplaced() || m.replacedAt == 0 || m.env.Now()-m.replacedAt <= m.timing.Linger {
 		return
 	}
