@@ -14,11 +14,12 @@ import (
 )
 
 type registrationCommand struct {
-	Peers       int    `default:"600000" help:"Online peers. They all run in this process."`
-	Shards      int    `default:"6" help:"Threads that run the peers."`
-	Supervisors int    `default:"1" help:"Supervisor processes. If there are several, one stays down in the storm."`
-	Speedup     int    `default:"1" help:"Divides all intervals, which gives the request rates of that many times the peers."`
-	Seed        uint64 `default:"1" help:"Random seed."`
+	Peers         int    `default:"600000" help:"Online peers. They all run in this process."`
+	Shards        int    `default:"6" help:"Threads that run the peers."`
+	Supervisors   int    `default:"1" help:"Supervisor processes. If there are several, one stays down in the storm."`
+	EmulateOthers bool   `help:"Run only one supervisor as a process, with the load that it has beside the others."`
+	Speedup       int    `default:"1" help:"Divides all intervals, which gives the request rates of that many times the peers."`
+	Seed          uint64 `default:"1" help:"Random seed."`
 }
 
 func (c *registrationCommand) Run(ctx context.Context) error {
@@ -32,7 +33,7 @@ func (c *registrationCommand) Run(ctx context.Context) error {
 	}
 	report, err := registrationload.Run(ctx, registrationload.Options{
 		Executable: executable, Directory: directory, PeerCount: c.Peers, ShardCount: c.Shards, SupervisorCount: c.Supervisors,
-		Speedup: c.Speedup, Seed: c.Seed, OnProgress: printRegistrationProgress,
+		EmulatesOthers: c.EmulateOthers, Speedup: c.Speedup, Seed: c.Seed, OnProgress: printRegistrationProgress,
 	})
 	if len(report.Phases) > 0 {
 		err = errors.Join(err, printJSON(report))

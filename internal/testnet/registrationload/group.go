@@ -27,6 +27,8 @@ type group struct {
 	// listedAt is when the list with listNumber arrived.
 	listNumber uint64
 	listedAt   time.Time
+	// nextListAt is zero until an emulated supervisor has scheduled a list.
+	nextListAt time.Duration
 }
 
 func (s *shard) addGroup(prefix keyspace.Prefix, supervisorKey *identity.Key) {
@@ -53,15 +55,24 @@ func (g *group) fillSlot(slot int) ring.Member {
 	}
 }
 
+func (g *group) isChangeDue() bool {
+	return g.listNumber > g.proof.Config().ListNumber || slices.ContainsFunc(g.members, func(p *peer) bool { return p.hasCrashed })
+}
+
 func (g *group) review() {
-	if g.listNumber > g.proof.Config().ListNumber || slices.ContainsFunc(g.members, func(p *peer) bool { return p.hasCrashed }) {
+	if g.hasRemoteSigner() {
+		g.reviewRemotely()
+		return
+	}
+	if g.isChangeDue() {
 		g.changeEpoch()
 	}
 	if len(g.proof.Steps) == 0 {
 		return
 	}
 	for range announcerCount {
-		g.announce(g.members[g.shard.host.Random().IntN(len(g.members))], g.shard.network.RankSigners(g.proof.Config().Prefix))
+		supervisors := slices.DeleteFunc(g.shard.network.RankSigners(g.proof.Config().Prefix), g.shard.isEmulated)
+		g.announce(g.members[g.shard.host.Random().IntN(len(g.members))], supervisors)
 	}
 }
 
@@ -81,16 +92,16 @@ func (g *group) announce(member *peer, supervisors []ring.Contact) {
 	})
 }
 
-// changeEpoch certifies a configuration with the latest list and without the members that have crashed or whose term has ended.
-func (g *group) changeEpoch() {
-	previous, signers := g.proof.Config(), slices.Clone(g.members)
+// draftSuccessor returns a configuration with the latest list and without the members that have crashed or whose term has ended.
+func (g *group) draftSuccessor() *ring.Config {
+	previous := g.proof.Config()
 	config, previousHash := *previous, previous.Hash()
 	config.Epoch, config.Predecessors, config.Members = previous.Epoch+1, []ring.Hash{previousHash}, slices.Clone(previous.Members)
 	hasNewList := g.listNumber > config.ListNumber
 	if hasNewList {
 		config.ListNumber, config.ReplacementCount = g.listNumber, 0
 	}
-	for slot, p := range signers {
+	for slot, p := range slices.Clone(g.members) {
 		if p.hasCrashed || hasNewList && g.shard.host.Random().IntN(ring.ListsPerTerm) == 0 {
 			p.groups = slices.DeleteFunc(p.groups, func(other *group) bool { return other == g })
 			config.Members[slot] = g.fillSlot(slot)
@@ -99,12 +110,18 @@ func (g *group) changeEpoch() {
 			config.ReplacementCount++
 		}
 	}
+	return &config
+}
+
+func (g *group) changeEpoch() {
+	previous, signers := g.proof.Config(), slices.Clone(g.members)
+	config, previousHash := g.draftSuccessor(), previous.Hash()
 	decision := &ring.Certificate{Claim: ring.Claim{Kind: ring.ClaimPrecommit, Subject: config.Hash()}}
 	for slot, p := range signers[:previous.Quorum()] {
 		decision.Signers = decision.Signers.With(slot)
 		decision.Signatures = append(decision.Signatures, ring.SignStatement(p.key, previousHash, slot, decision.Claim).Signature)
 	}
-	g.proof = g.proof.Extend(ring.Step{Config: &config, Certificate: decision})
+	g.proof = g.proof.Extend(ring.Step{Config: config, Certificate: decision})
 }
 
 func (s *shard) acceptAssignment(assignment *message.Assignment) {
@@ -112,11 +129,14 @@ func (s *shard) acceptAssignment(assignment *message.Assignment) {
 	if assignment.Proof.Base.Ref == g.proof.Config().Ref {
 		g.proof = assignment.Proof
 	}
-	if assignment.List == nil || assignment.List.Number <= g.listNumber {
-		return
+	if assignment.List != nil && assignment.List.Number > g.listNumber {
+		g.recordList(assignment.List.Number)
 	}
+}
+
+func (g *group) recordList(number uint64) {
 	if !g.listedAt.IsZero() {
-		s.traffic.maxListGap = max(s.traffic.maxListGap, time.Since(g.listedAt))
+		g.shard.traffic.maxListGap = max(g.shard.traffic.maxListGap, time.Since(g.listedAt))
 	}
-	g.listNumber, g.listedAt = assignment.List.Number, time.Now()
+	g.listNumber, g.listedAt = number, time.Now()
 }

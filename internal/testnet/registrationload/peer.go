@@ -48,7 +48,9 @@ type peer struct {
 	// relay is nil for a reachable peer.
 	relay               *peer
 	isRelay, hasCrashed bool
-	groups              []*group
+	// hasHandlers is set with the first endpoint, which most peers of other shards never need.
+	hasHandlers bool
+	groups      []*group
 
 	mux      rpc.Mux
 	endpoint *transport.Endpoint
@@ -86,10 +88,23 @@ func (s *shard) addRelays() {
 func (s *shard) joinPeer() *peer {
 	p := s.addPeer()
 	p.supervisors = s.network.SelectShard(admission.GetShardKey(p.address.Addr()))
+	if p.registersWithProcess() {
+		s.registeringCount++
+	}
 	if p.Random().Float64() < relayedShare {
 		p.relay = s.relays[p.Random().IntN(len(s.relays))]
-		p.connectToRelay(p.relay, func() {})
+		if p.registersWithProcess() {
+			p.connectToRelay(p.relay, func() {})
+		}
 	}
+	return p
+}
+
+func (p *peer) registersWithProcess() bool { return len(p.shard.remotes) == 0 || p.supervisors.Has(0) }
+
+func (p *peer) addHandlers() {
+	s := p.shard
+	p.hasHandlers = true
 	rpc.Handle(&p.mux, func(request *rpc.Request, assignment *message.Assignment) {
 		s.acceptAssignment(assignment)
 		request.Reply(&message.Ack{})
@@ -100,7 +115,6 @@ func (s *shard) joinPeer() *peer {
 			UsesOtherSupervisors: !p.supervisors.Has(s.network.FindSupervisor(request.From)),
 		})
 	})
-	return p
 }
 
 func (p *peer) startRegistration() {
@@ -109,11 +123,18 @@ func (p *peer) startRegistration() {
 	})
 }
 
+func (p *peer) crash() {
+	p.hasCrashed = true
+	if p.registersWithProcess() {
+		p.shard.registeringCount--
+	}
+	delete(p.shard.peersByAddress, p.address)
+}
+
 // replacePeer crashes a random peer, and starts a new one.
 func (s *shard) replacePeer() {
 	index := s.host.Random().IntN(len(s.online))
-	s.online[index].hasCrashed = true
-	delete(s.peersByAddress, s.online[index].address)
+	s.online[index].crash()
 	s.online[index] = s.joinPeer()
 	s.online[index].startRegistration()
 }
@@ -161,6 +182,9 @@ func (p *peer) openEndpoint() *transport.Endpoint {
 		if !p.isRelay {
 			options = transport.Options{}
 			p.After(endpointIdleTimeout, p.closeIdleEndpoint)
+		}
+		if !p.isRelay && !p.hasHandlers {
+			p.addHandlers()
 		}
 		options.DeriveKeys = p.deriveKeys
 		p.endpoint = transport.New(p, p.key, p.shard.network.ID, options)
@@ -236,6 +260,13 @@ func (t lazyTransport) Send(to ring.Contact, m message.Message) { t.peer.openEnd
 // Call implements rpc.Transport. It holds each puzzle back until the shard has the time to solve it.
 func (t lazyTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
 	p := t.peer
+	if p.shard.isEmulated(to) {
+		// The puzzle tells the peer its shard. The session then waits for ever.
+		if _, isPuzzleRequest := m.(*message.PuzzleRequest); isPuzzleRequest {
+			return p.After(0, func() { onReply(&message.PuzzleReply{Puzzle: admission.Puzzle{Work: 1}, Source: p.address}, nil) })
+		}
+		return func() {}
+	}
 	return p.openEndpoint().Call(to, m, options, func(reply message.Message, err error) {
 		var delay time.Duration
 		if puzzleReply, isPuzzle := reply.(*message.PuzzleReply); isPuzzle {

@@ -47,7 +47,7 @@ type Load struct {
 	PeakCores        float64 `json:"peak_cores"`
 	MaxResidentBytes uint64  `json:"max_resident_bytes"`
 	MaxStatusMS      int64   `json:"max_status_ms"`
-	// PeakDatagramRate counts both directions. Like the next two, it omits the traffic between supervisors.
+	// PeakDatagramRate counts both directions. Like the next two, it omits the traffic between processes.
 	PeakDatagramRate float64 `json:"peak_datagram_rate"`
 	PeakUploadRate   float64 `json:"peak_upload_bytes_rate"`
 	PeakDownloadRate float64 `json:"peak_download_bytes_rate"`
@@ -74,7 +74,7 @@ func (g *generator) runPhase(ctx context.Context, name string) (phase Phase, err
 		for index, child := range g.supervisors {
 			if child.command != nil {
 				err = errors.Join(err, g.sampleSupervisor(ctx, &phase, index))
-				phase.RegisteredShare = min(phase.RegisteredShare, float64(phase.Supervisors[index].Admission.PeerCount)/float64(g.options.PeerCount))
+				phase.RegisteredShare = min(phase.RegisteredShare, g.computeRegisteredShare(phase.Supervisors[index].Admission))
 			}
 		}
 		if err != nil {
@@ -87,6 +87,16 @@ func (g *generator) runPhase(ctx context.Context, name string) (phase Phase, err
 	}
 	return phase, errors.Join(fmt.Errorf("phase %q did not end within %s: %d of %d groups have a list, a share of %.3f of the peers is registered",
 		name, timeout, phase.ListedCount, g.groupCount, phase.RegisteredShare), err)
+}
+
+// computeRegisteredShare ignores the shards of emulated supervisors, whose counts are invented.
+func (g *generator) computeRegisteredShare(counts supervisor.Admission) float64 {
+	if !g.options.EmulatesOthers {
+		return float64(counts.PeerCount) / float64(g.options.PeerCount)
+	}
+	expectedCount := 0
+	g.visitShards(func(s *shard) { expectedCount += s.registeringCount })
+	return float64(counts.EntryCount) / float64(expectedCount)
 }
 
 func (g *generator) sampleSupervisor(ctx context.Context, phase *Phase, index int) error {

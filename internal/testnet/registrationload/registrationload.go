@@ -39,6 +39,8 @@ type Options struct {
 	Executable, Directory string
 	// ShardCount is the number of goroutines that run the peers.
 	PeerCount, ShardCount, SupervisorCount int
+	// EmulatesOthers runs only the first supervisor as a process, with the load that it has among SupervisorCount.
+	EmulatesOthers bool
 	// Speedup divides the production intervals.
 	Speedup    int
 	Seed       uint64
@@ -68,10 +70,15 @@ func (o Options) validate(network *ring.Network) error {
 		return fmt.Errorf("got %d shards, %d peers and speedup %d, expected at least 1, %d to %d, and 1 to %d",
 			o.ShardCount, o.PeerCount, o.Speedup, minPeerCount, maxPeerCount, maxSpeedup)
 	}
+	// Each shard needs an emulated supervisor that survives the storm.
+	if o.EmulatesOthers && (!network.IsSharded() || o.ShardCount > o.SupervisorCount-2) {
+		return fmt.Errorf("got %d supervisors and %d shards, expected at least 4 supervisors, and 2 more than shards, to emulate all but one",
+			o.SupervisorCount, o.ShardCount)
+	}
 	return nil
 }
 
-// Run starts the supervisors from their keys alone, and waits until every group has a list. It then kills the first in a storm, and
+// Run starts the supervisors from their keys alone, and waits until every group has a list. It then kills one in a storm, and
 // restarts it if it is alone. It fails if the next list of any group is overdue or a range shows an outage.
 func Run(ctx context.Context, options Options) (Report, error) {
 	if options.SupervisorCount < 1 || options.SupervisorCount > ring.MaxSupervisors {
@@ -83,10 +90,6 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	}
 	configureNetwork(network, options.Speedup)
 	g := &generator{options: options, network: network, groupCount: 1 << (bits.Len(uint(options.PeerCount*6/5/ring.MaxGroupSize)) - 1)}
-	key, err := g.createSupervisors()
-	if err != nil {
-		return Report{}, err
-	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -98,6 +101,12 @@ func Run(ctx context.Context, options Options) (Report, error) {
 		}
 		context.AfterFunc(ctx, func() { _ = s.socket.Close() }) // Nothing is buffered.
 		g.shards = append(g.shards, s)
+	}
+	key, err := g.createSupervisors()
+	if err != nil {
+		return Report{}, err
+	}
+	for index, s := range g.shards {
 		workers.Go(func() { g.populateShard(s, index, key) })
 	}
 	workers.Wait()
@@ -122,7 +131,12 @@ func (g *generator) populateShard(s *shard, shardIndex int, supervisorKey *ident
 		s.clock.RunFor(setupInterval)
 	}
 	for _, p := range s.online {
-		p.After(s.drawDelay(g.network.Timing.Lease/3), p.startRegistration)
+		if p.registersWithProcess() {
+			p.After(s.drawDelay(g.network.Timing.Lease/3), p.startRegistration)
+		}
+	}
+	for _, r := range s.remotes {
+		r.startPolling()
 	}
 	for index := shardIndex; index < g.groupCount; index += s.stride {
 		s.addGroup(keyspace.Prefix{}.Extend(uint64(index), uint8(bits.TrailingZeros(uint(g.groupCount)))), supervisorKey)
@@ -160,9 +174,9 @@ func (g *generator) runPhases(ctx context.Context) (Report, error) {
 			s.clock.After(s.drawDelay(timing.Lease), s.replacePeer)
 		}
 	})
-	g.supervisors[0].kill()
+	g.stopOneSupervisor()
 	name := "loss_in_storm"
-	if len(g.supervisors) == 1 {
+	if g.options.SupervisorCount == 1 {
 		name = "restart_in_storm"
 		time.Sleep(timing.Lease / outagesPerLease)
 		if err := g.supervisors[0].start(ctx, g.options.Executable); err != nil {
@@ -178,4 +192,19 @@ func (g *generator) runPhases(ctx context.Context) (Report, error) {
 		err = fmt.Errorf("a supervisor recorded outages of %d ranges, expected none", outageCount)
 	}
 	return report, err
+}
+
+// stopOneSupervisor stops the first process, or else the last emulated supervisor.
+func (g *generator) stopOneSupervisor() {
+	if !g.options.EmulatesOthers {
+		g.supervisors[0].kill()
+		return
+	}
+	lost := g.network.GetSupervisor(g.options.SupervisorCount - 1)
+	g.visitShards(func(s *shard) {
+		s.lostSupervisor = lost.ID
+		if p := s.peersByAddress[lost.Address]; p != nil {
+			p.crash()
+		}
+	})
 }

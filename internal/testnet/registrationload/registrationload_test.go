@@ -18,8 +18,8 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// runLoad gives supervisors, built with buildFlags, the request rates of 100 times peerCount peers.
-func runLoad(t *testing.T, peerCount, supervisorCount int, buildFlags ...string) Report {
+// runLoad gives supervisors, built with buildFlags, the request rates of 100 times options.PeerCount peers.
+func runLoad(t *testing.T, options Options, buildFlags ...string) Report {
 	if runtime.GOOS != "linux" {
 		t.Skip("the peers need all of 127.0.0.0/8")
 	}
@@ -27,10 +27,9 @@ func runLoad(t *testing.T, peerCount, supervisorCount int, buildFlags ...string)
 	arguments := slices.Concat([]string{"build", "-buildvcs=false", "-o", executable}, buildFlags, []string{"pollen.example/pollen/cmd/pollen"})
 	output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	report, err := Run(t.Context(), Options{
-		Executable: executable, Directory: t.TempDir(), PeerCount: peerCount, SupervisorCount: supervisorCount,
-		ShardCount: 2, Speedup: 100, Seed: 1, OnProgress: func(Phase) {},
-	})
+	options.Executable, options.Directory, options.OnProgress = executable, t.TempDir(), func(Phase) {}
+	options.ShardCount, options.Speedup, options.Seed = 2, 100, 1
+	report, err := Run(t.Context(), options)
 	// The timeouts of challenges do not shrink with the intervals.
 	if !errors.Is(err, ErrLateList) {
 		require.NoError(t, err)
@@ -41,7 +40,7 @@ func runLoad(t *testing.T, peerCount, supervisorCount int, buildFlags ...string)
 
 func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
 	slowtest.Skip(t)
-	report := runLoad(t, 600, 1)
+	report := runLoad(t, Options{PeerCount: 600, SupervisorCount: 1})
 	for _, phase := range report.Phases {
 		require.Equal(t, 8, phase.ListedCount)
 		require.GreaterOrEqual(t, phase.Supervisors[0].CountersignatureCount, uint64(8))
@@ -54,7 +53,7 @@ func TestEveryGroupGetsAListAfterARestoreAndARestart(t *testing.T) {
 func TestEveryGroupGetsAListAfterTheLossOfOneOfSixSupervisors(t *testing.T) {
 	slowtest.Skip(t)
 	const peerCount = 600
-	phase := runLoad(t, peerCount, 6).Phases[1]
+	phase := runLoad(t, Options{PeerCount: peerCount, SupervisorCount: 6}).Phases[1]
 	require.Equal(t, 8, phase.ListedCount)
 	require.Zero(t, phase.OutageCount)
 	require.Zero(t, phase.Supervisors[0])
@@ -64,11 +63,23 @@ func TestEveryGroupGetsAListAfterTheLossOfOneOfSixSupervisors(t *testing.T) {
 	}
 }
 
+func TestOneProcessAmongEmulatedSupervisorsLearnsAllGroupsAndRegistersItsShare(t *testing.T) {
+	slowtest.Skip(t)
+	const peerCount, groupCount = 3600, 64
+	for _, phase := range runLoad(t, Options{PeerCount: peerCount, SupervisorCount: 6, EmulatesOthers: true}).Phases {
+		require.Equal(t, groupCount, phase.ListedCount)
+		require.Len(t, phase.Supervisors, 1)
+		load := phase.Supervisors[0]
+		require.InEpsilon(t, peerCount/3, load.Admission.EntryCount, 0.5)
+		require.Greater(t, load.CountersignatureCount, uint64(groupCount))
+	}
+}
+
 func TestDefaultLinuxReceiveBufferSufficesForTheRatesOf300000Peers(t *testing.T) {
 	slowtest.Skip(t)
 	const maxDropRate = 1000.0
 	overlayPath := overlay.Write(t, "../../host/daemon/listen.go", "SetReadBuffer(receiveBufferSize)", "SetReadBuffer(212992)")
-	for _, phase := range runLoad(t, 3000, 1, "-overlay", overlayPath).Phases {
+	for _, phase := range runLoad(t, Options{PeerCount: 3000, SupervisorCount: 1}, "-overlay", overlayPath).Phases {
 		load := phase.Supervisors[0]
 		t.Logf("%s: %d drops in %.0f s, at up to %.0f datagrams a second", phase.Name, load.DropCount, phase.Seconds, load.PeakDatagramRate)
 		require.LessOrEqual(t, float64(load.DropCount)/phase.Seconds, maxDropRate)

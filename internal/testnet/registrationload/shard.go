@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -43,7 +44,12 @@ type shard struct {
 	relays         []*peer
 	groups         map[uint64]*group
 	traffic        traffic
-	hashing        ratelimit.Bucket
+	// registeringCount is the number of online peers that register with a process.
+	registeringCount int
+	hashing          ratelimit.Bucket
+	// remotes are the emulated supervisors of this shard, and lostSupervisor is the one of the network that is down.
+	remotes        []*remoteSupervisor
+	lostSupervisor identity.ID
 }
 
 // traffic is what a shard has measured since it was last read.
@@ -55,6 +61,11 @@ type traffic struct {
 // supervisorTraffic counts the payloads between one supervisor and the peers.
 type supervisorTraffic struct {
 	datagramCount, uploadBytes, downloadBytes int
+}
+
+// isEmulated reports whether supervisor is no process.
+func (s *shard) isEmulated(supervisor ring.Contact) bool {
+	return len(s.remotes) > 0 && supervisor.ID != s.network.Supervisor.ID
 }
 
 // findTraffic returns the counters of the supervisor at address, or nil if none is there.

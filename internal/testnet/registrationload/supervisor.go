@@ -50,6 +50,10 @@ type supervisorProcess struct {
 func (g *generator) createSupervisors() (firstKey *identity.Key, err error) {
 	var contacts []ring.Contact
 	for index := range g.options.SupervisorCount {
+		if index > 0 && g.options.EmulatesOthers {
+			contacts = append(contacts, g.shards[(index-1)%len(g.shards)].addRemoteSupervisor(index, keyfile.Generate()))
+			continue
+		}
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		if err != nil {
 			return nil, err
