@@ -122,11 +122,9 @@ type Supervisor struct {
 	// hasResetWholeRing is set once a loader has published a reset of all keys, which replaces any that the store lacks.
 	hasResetWholeRing bool
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
-	lastListNumber uint64
-	buildCount     int
-	crawlCount     int
-	// summaryCursor is the index of the group whose summary was refreshed last.
-	summaryCursor    int
+	lastListNumber   uint64
+	buildCount       int
+	crawlCount       int
 	ordersReviewedAt time.Duration
 	// invalidProofs holds when each address last sent a proof that failed verification.
 	invalidProofs *lru.Cache[netip.AddrPort, time.Duration]
@@ -203,7 +201,6 @@ func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
 func (s *Supervisor) checkGroups() {
 	s.checkGenesis()
 	s.checkRelearning()
-	s.refreshSummaries()
 	if env.TryStartInterval(s.env, &s.polledAt, s.network.Timing.Heartbeat/pollsPerHeartbeat) {
 		s.pollRemotes()
 	}

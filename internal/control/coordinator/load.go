@@ -58,10 +58,10 @@ func (g *group) inheritLoad(displaced table) {
 	}
 }
 
-// estimateUsage returns the median of the members' claims.
-func (g *group) estimateUsage() usage {
+// estimateUsage returns the median of the members' claims, or nil if there is none.
+func (g *group) estimateUsage() *usage {
 	if len(g.usages) == 0 {
-		return usage{}
+		return nil
 	}
 	var recordCounts, byteCounts []uint64
 	for _, claimed := range g.usages {
@@ -70,7 +70,7 @@ func (g *group) estimateUsage() usage {
 	slices.Sort(recordCounts)
 	slices.Sort(byteCounts)
 	median := (len(g.usages) - 1) / 2
-	return usage{recordCounts[median], byteCounts[median]}
+	return &usage{recordCounts[median], byteCounts[median]}
 }
 
 // exceedsFill reports whether a majority of the claims is above fill. Colluders announce

@@ -100,3 +100,6 @@ func (s *Supervisor) restoreLeases() {
 func (s *Supervisor) isRefillingFromSavedLeases() bool {
 	return s.refill.isActive && s.env.Now() < s.refill.savedLeasesEndAt && s.getIndex() >= 0 && !s.network.IsSharded()
 }
+
+// lacksPeers reports whether a sample of the registry would favour the peers that have registered first.
+func (s *Supervisor) lacksPeers() bool { return s.refill.isActive && !s.isRefillingFromSavedLeases() }

@@ -14,29 +14,41 @@ import (
 )
 
 const (
+	maxSampleRounds = 8
+	// surplusDivisor sets the extra draws of a round, so that one round usually covers its failures.
+	surplusDivisor = 16
 	// sampleTimeout covers the queue of a supplier's challenges, and their timeout.
 	sampleTimeout = 12 * time.Second
 	// maxPendingSamples limits the requests of other supervisors that wait for challenges.
 	maxPendingSamples = 4096
 )
 
+// sample is the result of one draw.
+type sample struct {
+	// contacts answered their challenge. They are in the order drawn, whatever their latency.
+	contacts []*ring.Contact
+	// drawnCount and answerCount include the surplus.
+	drawnCount, answerCount int
+}
+
+// hasFailed reports whether most challenges have failed, after a large round with roundSize of them.
+func (s sample) hasFailed(roundSize int) bool {
+	return roundSize > 2*ring.MaxGroupSize && 2*s.answerCount < s.drawnCount
+}
+
 // drawSample calls onDone, never before it returns, with count distinct peers of all shards that have answered a challenge.
 // They are fewer if no more answer or most of a large round do not, and none if a supplier fails.
 func (s *Supervisor) drawSample(count int, purpose message.SamplePurpose, onDone func(sample)) {
 	s.refreshLocalCounts()
-	plan, self := s.planSupply(purpose), max(0, s.getIndex())
-	isLocal := !s.network.IsSharded() && (s.isAlone() || len(plan.shards[self]) > 0 || purpose == message.SampleForList && s.refill.isActive)
-	switch {
-	case isLocal:
-		s.sampler.drawLocally(count, purpose, onDone)
-	case !plan.isSufficient:
+	plan := s.planSupply(purpose)
+	if !plan.isSufficient {
 		s.env.After(0, func() { onDone(sample{}) })
-	default:
-		(&shardDraw{Supervisor: s, plan: plan, count: count, purpose: purpose, onDone: onDone}).startRound()
+		return
 	}
+	(&shardDraw{Supervisor: s, plan: plan, count: count, purpose: purpose, onDone: onDone}).startRound()
 }
 
-// shardDraw is a sample from several registries. Arrivals have no memory, so each round continues the race of the last.
+// shardDraw is a sample from one or more registries. Arrivals have no memory, so each round continues the race of the last.
 type shardDraw struct {
 	*Supervisor
 	plan       supply
@@ -163,6 +175,6 @@ func (s *Supervisor) prepareSample(purpose message.SamplePurpose) bool {
 	case message.SampleForReset:
 		return s.prepareResetSample()
 	default:
-		return !s.refill.isActive
+		return !s.lacksPeers()
 	}
 }

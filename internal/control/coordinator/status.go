@@ -27,8 +27,14 @@ const (
 	StateDown = "down"
 )
 
-// recoveryNoticeDuration is how long a status reports an outage that has ended.
-const recoveryNoticeDuration = time.Hour
+const (
+	// recoveryNoticeDuration is how long a status reports an outage that has ended.
+	recoveryNoticeDuration = time.Hour
+	// A status of a small network is exact. That of a large one has the counts of the latest census and health probes,
+	// because counting would block the event loop for hundreds of milliseconds.
+	maxExactGroups  = 256
+	maxExactEntries = 10_000
+)
 
 var resizeNames = map[ring.Resize]string{ring.ResizeSplit: "split", ring.ResizeMerge: "merge"}
 
@@ -168,7 +174,10 @@ func (s *Supervisor) Proofs() (proofs []*ring.Proof) {
 }
 
 func (s *Supervisor) describeGroup(g *group) GroupStatus {
-	now, config, figures := s.env.Now(), g.config(), s.getSummary(g)
+	now, config := s.env.Now(), g.config()
+	if len(s.groups) <= maxExactGroups {
+		s.summarizeGroup(g)
+	}
 	status := GroupStatus{
 		Diagnosis: s.adviseOnStalledHandoff(g, s.getDiagnosis(g)), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
 		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && max(g.announcedAt, g.countersignedAt) <= s.layoutChangedAt && s.isSigner(g),
@@ -178,16 +187,24 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	} else if env.IsRecent(health.outageEndedAt, now, recoveryNoticeDuration) {
 		status.OutageDuration, status.RecoveryAge = new(health.outageEndedAt-health.outageStartedAt), new(now-health.outageEndedAt)
 	}
-	if !s.refill.isActive && !s.network.IsSharded() {
-		status.RegisteredCount = &figures.registeredCount
+	if !s.refill.isActive {
+		status.RegisteredCount = g.registeredCount
 	}
 	if !g.isRestored {
 		status.Age = new(now - g.learnedAt)
 	}
-	if figures.hasUsage {
-		status.RecordCount, status.ByteCount = &figures.usage.recordCount, &figures.usage.byteCount
+	if median := g.medianUsage; median != nil {
+		status.RecordCount, status.ByteCount = &median.recordCount, &median.byteCount
 	}
 	return status
+}
+
+// summarizeGroup computes the figures of g that only a status needs.
+func (s *Supervisor) summarizeGroup(g *group) {
+	g.registeredCount, g.medianUsage = nil, g.estimateUsage()
+	if !s.network.IsSharded() {
+		g.registeredCount = new(s.countRegistered(g.config()))
+	}
 }
 
 func (s *Supervisor) isListLate(g *group) bool {

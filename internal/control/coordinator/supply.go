@@ -53,7 +53,7 @@ func (s *Supervisor) listReports(purpose message.SamplePurpose) (reports []regis
 		report, isRefilling := registryReport{}, false
 		switch remote := s.remotes[contact.ID]; {
 		case contact.ID == s.key.ID():
-			report.shards, report.isUp, isRefilling = s.localCounts.Shards, true, s.refill.isActive
+			report.shards, report.isUp, isRefilling = s.localCounts.Shards, true, s.lacksPeers()
 		case remote != nil && remote.status != nil && remote.status.Layout == s.layout:
 			report.shards, report.isUp, isRefilling = remote.status.Shards, remote.isUp(), remote.status.IsRefilling
 		}

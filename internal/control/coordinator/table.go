@@ -25,8 +25,10 @@ type group struct {
 	countersignedAt time.Duration
 	// announcedAt is zero until a member has announced this range.
 	announcedAt, crawledAt time.Duration
-	summary                summary
-	health                 healthState
+	// registeredCount and medianUsage are set by summarizeGroup, and nil if they are unknown.
+	registeredCount *int
+	medianUsage     *usage
+	health          healthState
 
 	// sharedProof is the latest proof that went to the other supervisors, or came from one.
 	sharedProof *ring.Proof

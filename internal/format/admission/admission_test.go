@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math/rand/v2"
+	"math"
 	"net/netip"
 	"testing"
 	"time"
@@ -125,8 +126,11 @@ func TestListOfSmallRegistryHasEveryPeerInItsReserve(t *testing.T) {
 	for range 200 {
 		f.addPeer(0, netip.MustParseAddr("127.0.0.1"))
 	}
-	samples := f.NewDraw(f.random).Take(CountListSamples(64), afterProbation)
-	list, candidates := ring.CandidateList{Size: 64}, ArrangeCandidates(ListContacts(samples), 64)
+	var contacts []*ring.Contact
+	for _, arrival := range f.DrawArrivals([]ring.Shard{f.addresses[0].shard}, math.Inf(1), f.random, afterProbation) {
+		contacts = append(contacts, arrival.Contact)
+	}
+	list, candidates := ring.CandidateList{Size: 64}, ArrangeCandidates(contacts, 64)
 	reserve := map[identity.ID]bool{}
 	for _, candidate := range candidates[list.ReserveStart():] {
 		reserve[candidate.ID] = true

@@ -14,15 +14,6 @@ func CountListSamples(groupSize int) int {
 	return groupSize * (ring.CandidatesPerSlot + reservePerSlot)
 }
 
-// ListContacts returns the contacts of entries.
-func ListContacts(entries []*Entry) []*ring.Contact {
-	contacts := make([]*ring.Contact, len(entries))
-	for index, entry := range entries {
-		contacts[index] = entry.Contact
-	}
-	return contacts
-}
-
 // ArrangeCandidates returns the ring.CandidateList.Candidates for slotCount slots. samples are
 // distinct, in the order drawn, and not empty. If they are fewer than a full list holds, slots
 // share candidates with each other and with the reserve, which has no duplicates.

@@ -11,8 +11,8 @@ import (
 	"pollen.example/pollen/internal/format/wire"
 )
 
-// A sample of several registries is a race. Each entry arrives after an exponential time whose rate is its weight, and
-// the earliest arrivals of all registries have the distribution of a Draw from their union. No registry needs to know the
+// A sample is a race. Each entry arrives after an exponential time whose rate is its weight, and
+// the earliest arrivals of all registries are a weighted sample of their union. No registry needs to know the
 // weight of another, so an outdated or inflated count changes the size of a sample but never its composition.
 
 // weightScale is the unit of an encoded weight.
