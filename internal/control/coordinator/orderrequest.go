@@ -69,7 +69,14 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 		return
 	}
 	members, slots := s.probeMembers(stalled), s.probeRing()
-	s.env.After(probeTimeout, func() { s.evaluateRequest(g, members, slots) })
+	s.env.After(promptProbeDelay, func() {
+		// Later answers could only confirm that the supervisor is connected, while the range is unavailable.
+		delay := probeTimeout - promptProbeDelay
+		if computePartitionThreshold(stalled, len(s.groups), slots) == stalled.Majority() {
+			delay = 0
+		}
+		s.env.After(delay, func() { s.evaluateRequest(g, members, slots) })
+	})
 }
 
 // evaluateRequest orders the pending request of g, unless the supervisor may be on the smaller side of a partition.

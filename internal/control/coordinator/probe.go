@@ -10,6 +10,8 @@ import (
 
 const (
 	probeTimeout = 2 * time.Second
+	// promptProbeDelay is the time in which nearly all running members answer.
+	promptProbeDelay = 500 * time.Millisecond
 	// sampledGroupCount is the number of groups that stand for the ring in a test for a partition.
 	sampledGroupCount = 16
 )
