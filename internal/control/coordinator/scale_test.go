@@ -51,6 +51,7 @@ func TestStatusOfALargeNetworkIsRefreshedInTheBackground(t *testing.T) {
 	peerCount := s.Status().PeerCount
 	for _, g := range s.groups {
 		s.registry.Abandon(g.config().Members[0].ID)
+		g.isBuilding = true // No peer could answer the challenges for a list.
 	}
 	requireMissing := func(missingPerGroup int) {
 		status := s.Status()

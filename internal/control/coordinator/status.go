@@ -5,7 +5,6 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/admission"
-	"pollen.example/pollen/internal/format/capabilities"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
@@ -77,8 +76,6 @@ type GroupStatus struct {
 
 	Ref ring.Ref
 	Era uint16
-	// Features are those that the configuration has turned on.
-	Features capabilities.Set
 	// OutageDuration is that of the current or latest outage, and RecoveryAge the time since it ended.
 	OutageDuration, RecoveryAge *time.Duration
 	// MayUseOldKey reports that a previous supervisor key is accepted, and that no member has requested or shown a
@@ -175,7 +172,7 @@ func (s *Supervisor) Proofs() (proofs []*ring.Proof) {
 
 func (s *Supervisor) describeGroup(g *group) GroupStatus {
 	now, config := s.env.Now(), g.config()
-	if len(s.groups) <= maxExactGroups {
+	if len(s.groups) <= maxExactGroups || g.registeredCount == nil {
 		s.summarizeGroup(g)
 	}
 	status := GroupStatus{

@@ -1,6 +1,7 @@
 package loader_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -55,23 +56,13 @@ func TestLoadAdaptsToASlowUplink(t *testing.T) {
 	o.RequireAllSaved()
 }
 
-func TestResetFindsSurvivorsThatHaveMovedAndLostTheirRelays(t *testing.T) {
+// That is so for a member whose address has changed after the loss of all its relays.
+func TestResetFindsASurvivorThatOnlyTheSupervisorReaches(t *testing.T) {
 	o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
-	config, members := o.WaitUntilHealthy(time.Second)[0], o.listMembers(0)
-	var lost ring.Slots
-	for _, relay := range config.Contact(0).Relays {
-		lost = lost.With(config.FindSlot(relay.ID))
-	}
-	for slot := 1; lost.Count() < groupSize-minPromises; slot++ {
-		lost = lost.With(slot)
-	}
-	for slot := range lost.With(0).All() {
-		cluster.CrashPeers(members[slot : slot+1])
-	}
-	moved := members[0]
-	moved.Index = o.NewPeer().Index
-	o.RestartPeers([]*cluster.Peer{moved})
-	o.RunFor(time.Minute)
+	members, supervisor := o.listMembers(0), o.Parameters.Supervisor.Address
+	cluster.CrashPeers(members[minPromises:])
+	isolated := members[0].Host.Address()
+	o.DropPackets(func(from, to netip.AddrPort) bool { return to == isolated && from != supervisor })
 	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true}, loader.OutcomeSurvivors)
 	o.RequireAllSaved()
 }

@@ -136,8 +136,9 @@ func TestRestoreEndsAlthoughAReturningPeerNamesAMuchNarrowerGroup(t *testing.T) 
 	o := startOperator(t, 2*groupSize, 2, shortenHeartbeat)
 	returning := o.listMembers(0)[:1]
 	cluster.CrashPeers(returning)
-	o.RunFor(time.Minute)
 	for _, groupCount := range []int{2, 1} {
+		// The first list that the supervisor signs for a merged group would displace the forged one.
+		o.RunFor(time.Minute)
 		o.OrderMerges(o.WaitUntilHealthy(time.Minute))
 		o.WaitUntilHealthy(5*time.Minute, cluster.HasGroupCount(groupCount))
 	}

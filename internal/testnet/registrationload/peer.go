@@ -177,7 +177,8 @@ func (p *peer) Send(to netip.AddrPort, datagram []byte) {
 }
 
 func (p *peer) openEndpoint() *transport.Endpoint {
-	if p.usedAt = p.Now(); p.endpoint == nil {
+	p.usedAt = p.Now()
+	if p.endpoint == nil {
 		options := relayOptions
 		if !p.isRelay {
 			options = transport.Options{}
@@ -270,7 +271,8 @@ func (t lazyTransport) Call(to ring.Contact, m message.Message, options rpc.Call
 	return p.openEndpoint().Call(to, m, options, func(reply message.Message, err error) {
 		var delay time.Duration
 		if puzzleReply, isPuzzle := reply.(*message.PuzzleReply); isPuzzle {
-			if delay = p.shard.hashing.GetBacklog(p.Now()); delay > maxPuzzleDelay {
+			delay = p.shard.hashing.GetBacklog(p.Now())
+			if delay > maxPuzzleDelay {
 				delay, err = 0, rpc.ErrOverloaded
 			} else {
 				p.shard.hashing.Charge(p.Now(), time.Duration(puzzleReply.Puzzle.Work)*hashInterval)
