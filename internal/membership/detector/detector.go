@@ -164,8 +164,13 @@ func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
 			d.finishProbe(peer, true)
 		}
 	}
-	// Only a new suspicion is worth retransmissions.
-	cancelCall := o.Transport.Call(contact, &message.Ping{}, rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect()}, handleResult)
+	// Only a new suspicion is worth retransmissions, and one attempt for each relay.
+	retryCount := 0
+	options := rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect(), PostponesRetry: func() bool {
+		retryCount++
+		return retryCount >= ring.MaxRelays
+	}}
+	cancelCall := o.Transport.Call(contact, &message.Ping{}, options, handleResult)
 	if attempt == 0 && timeout > o.ProbeTimeout {
 		// The first attempt ends early if the load falls.
 		cancelTimer = overload.StartTrackingTimer(o.Env, o.Transport, o.ProbeTimeout, overload.Fallback+overload.Reply, func() {

@@ -19,6 +19,8 @@ const (
 	correlatedFailureSize = 3
 	// clientSampleSize is the number of probes that the notices of clients can cause in one ProbeTimeout.
 	clientSampleSize = 5
+	// replyCheckHeartbeats separates the probes of a member that answers, although it claims to receive nothing.
+	replyCheckHeartbeats = 6
 )
 
 // Watcher chooses whom one member of a configuration probes. Monitors notice silence, because every
@@ -75,7 +77,7 @@ func (w *Watcher) RequireReplies(slots ring.Slots) {
 	}
 	// Another datagram may just have ended the suspicion of a member that is new in slots.
 	w.probeUnchecked(slots&^w.replyRequired, ring.MaxGroupSize, 0)
-	w.probeUnchecked(slots, ring.MaxGroupSize, w.detector.options.Heartbeat)
+	w.probeUnchecked(slots, ring.MaxGroupSize, replyCheckHeartbeats*w.detector.options.Heartbeat)
 	w.replyRequired |= slots
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/detector"
+	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/network/overload"
 )
 
@@ -74,7 +75,9 @@ func (m *membership) publishReport() {
 func (m *membership) listReportedSuspects() ring.Slots {
 	suspects, batchSize := m.detector.ListSuspects(m.config)&^m.listDeferredSuspects()&^m.awaited, detector.GetBatchSize(m.config)
 	own := m.pool.Get(ring.ClaimReport, m.slot)
-	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || m.isBusy() || suspects&m.getReports().ListAccused() != 0
+	// A member that is merely late in its takeover would start a further epoch for a single failure.
+	isInTransition := m.isBusy() && (m.stalled || m.state.Has(lifecycle.CaughtUp))
+	isEpochComing := own != nil && own.Report.Suspects != 0 || m.pendingSince != 0 || isInTransition || suspects&m.getReports().ListAccused() != 0
 	// After a mass failure, some of its victims are found late, and some were candidates.
 	followsMassFailure := m.env.Now()-m.createdAt < 2*m.timing.Batch && m.listNewMembers().Count() > 2*batchSize
 	if isEpochComing || followsMassFailure || suspects.Count() >= batchSize || m.detector.ListOldSuspects(m.config, m.timing.Vacancy) != 0 {

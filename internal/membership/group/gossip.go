@@ -36,7 +36,12 @@ func (m *membership) push(statement *ring.Statement) {
 		})
 	}
 	m.delayPulls()
-	m.channel.Publish(statement, timing.FastTick)
+	timeout := timing.FastTick
+	if statement.Kind == ring.ClaimReady {
+		// The takeovers of a long handoff end far apart.
+		timeout = max(timeout, min((m.env.Now()-m.createdAt)/4, m.timing.Tick/2))
+	}
+	m.channel.Publish(statement, timeout)
 }
 
 // ListRecipients implements gossip.Host.

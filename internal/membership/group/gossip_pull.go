@@ -6,6 +6,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
@@ -14,9 +15,12 @@ import (
 // pullFacts asks random members for what the current transition waits for, less often as it lasts.
 func (m *membership) pullFacts() {
 	interval := m.timing.Batch
-	if m.isBusy() {
+	switch {
+	case m.awaitsCheckpoint():
+		interval = m.timing.Tick
+	case m.isBusy():
 		interval = min(m.timing.Tick/2, (m.env.Now()-m.busySince)/4)
-	} else if m.pendingSince != 0 {
+	case m.pendingSince != 0:
 		interval = m.timing.Heartbeat
 	}
 	if !m.tryStartInterval(&m.pulledAt, overload.ExtendTimeout(m.transport, interval, overload.Fallback)) {
@@ -38,6 +42,16 @@ func (m *membership) pullFacts() {
 	m.manager.pull(m.view, kinds...)
 	m.pullHandoffFacts()
 	m.pullRecoveryFacts()
+}
+
+// awaitsCheckpoint reports whether the peer keeps its slot in a handoff of m, and is not ready yet. It has the decision,
+// and no further statement would shorten its takeover.
+func (m *membership) awaitsCheckpoint() bool {
+	return slices.ContainsFunc(m.manager.memberships, func(frozen *membership) bool {
+		return frozen.promised == nil && !frozen.stalled && slices.ContainsFunc(frozen.successors, func(v *view) bool {
+			return (m == frozen || m == v.member) && v.config.Origin == ring.OriginChange && v.member != nil && !v.member.state.Has(lifecycle.TookOver)
+		})
+	})
 }
 
 // delayPulls leaves the next step of a transition to the channels, on both sides of a handoff.

@@ -12,7 +12,6 @@ import (
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/serving/replica"
 	"pollen.example/pollen/internal/storage/statesync"
-	"pollen.example/pollen/internal/storage/store"
 )
 
 const (
@@ -36,8 +35,6 @@ type handoff struct {
 	repairer statesync.Repairer
 	// joint is set if the member was open at its freeze, in this process.
 	joint *replica.Joint
-	// frozenIndex is the store at that freeze.
-	frozenIndex store.Index
 
 	createdAt, frozenAt                                                          time.Duration
 	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
@@ -50,7 +47,6 @@ func (m *membership) freeze(successor *view) {
 	}
 	if m.isOpen() {
 		m.joint = &replica.Joint{Continuing: listJointSlots(m.config, successor.config), Keys: map[keyspace.Key]bool{}}
-		m.frozenIndex = m.store.Snapshot()
 	}
 	m.markFrozen(successor)
 	m.frozenAt = m.env.Now()

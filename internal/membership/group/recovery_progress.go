@@ -28,9 +28,7 @@ type handoffProgress struct {
 	recipientCursor              int
 
 	// A member of a predecessor holds the time of the latest TakeoverProgress from each sender.
-	// progressedAt is when the handoff was last seen to advance.
 	progressReports map[identity.ID]time.Duration
-	progressedAt    time.Duration
 }
 
 func (m *membership) recordTakeoverProgress() { m.advancedAt = m.env.Now() }
@@ -46,13 +44,13 @@ func (g *Manager) recordTransfer(key keyspace.Key) {
 }
 
 // announceProgress tells the predecessors of a member that is not ready that its takeover advances.
-// One that takes the usual few round trips sends nothing.
+// One that ends long before a stall would be reported sends nothing.
 func (m *membership) announceProgress() {
 	previousAt := m.advanceCheckedAt
 	if m.state.Has(lifecycle.TookOver) || m.isActive() || !m.tryStartInterval(&m.advanceCheckedAt, m.timing.Tick/2) {
 		return
 	}
-	if previousAt == 0 || m.advancedAt <= previousAt {
+	if previousAt == 0 || m.advancedAt <= previousAt || m.env.Now()-m.createdAt < m.timing.Stall/3 {
 		return
 	}
 	m.recordProgressReport(m.view, m.key.ID())

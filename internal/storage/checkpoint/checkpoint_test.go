@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
@@ -120,6 +121,27 @@ func TestDatagramsGrowLinearlyWithTheGroup(t *testing.T) {
 			require.Less(t, datagramCount, maxDatagramsPerMember*uint64(size))
 		}
 	}
+}
+
+func TestHandoffWithHundredsOfDifferencesNeedsNoFallback(t *testing.T) {
+	slowtest.Skip(t)
+	records := syncgroup.SignRecords(t, 2200, 1, 1000)
+	f := newFixture(t, 1, groupSize, records[200:]...)
+	f.scatterRecords(records[:200])
+	proposers, fallbackCount := map[identity.ID]bool{}, 0
+	for _, p := range f.members {
+		p.OnRequest = func(request *rpc.Request) {
+			switch request.Message.(type) {
+			case *message.CheckpointProposal:
+				proposers[request.From] = true
+			case *message.KeyFilterRequest, *message.CheckpointRequest:
+				fallbackCount++
+			}
+		}
+	}
+	f.runHandoff(f.members)
+	require.Len(t, proposers, 1)
+	require.Less(t, fallbackCount, groupSize)
 }
 
 // Of the 43 members that acknowledged, 21 collude and discard the write. Of the 22 honest ones, up to 21 are silent.

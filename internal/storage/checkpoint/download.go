@@ -16,7 +16,7 @@ const (
 	// maxRunningAttempts limits the comparisons of one download that run at once; the oldest gives way.
 	maxRunningAttempts = 8
 	// maxAttemptCount attempts take one to two minutes.
-	maxAttemptCount = 8 * maxRunningAttempts
+	maxAttemptCount = 3 * maxRunningAttempts
 )
 
 // indexHandler receives the index of a root, its hints, and the peer that they came from.
@@ -102,7 +102,7 @@ func (d *download) startAttempt() {
 		}
 		d.running = slices.DeleteFunc(d.running, func(other *attempt) bool { return other == a })
 		d.cancelTimer()
-		d.cancelTimer = h.sync.StartRetryTimer(backoffCount, d.startAttempt)
+		d.cancelTimer = h.sync.StartRetryTimer(d.attemptCount, d.startAttempt)
 	})
 }
 

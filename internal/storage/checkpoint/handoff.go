@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
 	"pollen.example/pollen/internal/storage/store"
@@ -37,6 +38,8 @@ type handoff struct {
 	// latter whose records are all in the store.
 	roots  []*root
 	stored *root
+	// fallbackAt is when the latest proposal or checkpoint should have succeeded. No merge, poll or pruning starts before.
+	fallbackAt time.Duration
 	// Either role is nil unless it is running.
 	signer   *signer
 	takeover *takeover
@@ -84,6 +87,26 @@ func RankMembers(predecessor, successor *ring.Config) (ranking []int) {
 		}
 	}
 	return ranking
+}
+
+// postponeFallbacks gives a step of the handoff duration to end.
+func (h *handoff) postponeFallbacks(duration time.Duration) {
+	h.fallbackAt = max(h.fallbackAt, h.env.Now()+overload.ExtendTimeout(h.transport, duration, 2*overload.Reply))
+}
+
+// startFallbackTimer is overload.StartTimer that also waits for fallbackAt.
+func (h *handoff) startFallbackTimer(delay time.Duration, wait overload.Wait, callback func()) env.Cancel {
+	var cancel env.Cancel
+	var handleExpiry func()
+	handleExpiry = func() {
+		if remaining := h.fallbackAt - h.env.Now(); remaining > 0 {
+			cancel = h.env.After(remaining, handleExpiry)
+		} else {
+			callback()
+		}
+	}
+	cancel = overload.StartTimer(h.env, h.transport, delay, wait, handleExpiry)
+	return func() { cancel() }
 }
 
 func (h *handoff) findRoot(digest ring.Hash) *root {

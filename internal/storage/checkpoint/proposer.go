@@ -8,7 +8,6 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
-	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
@@ -16,8 +15,8 @@ import (
 )
 
 const (
-	// proposalDuration is the time that a proposer gives the proposal of each other member.
-	proposalDuration = 2 * stepDelay
+	// proposerInterval separates the first merges of two proposers. It covers a merge with some hundred differences.
+	proposerInterval = 4 * stepDelay
 	// minProposalInterval is the least time between two merges of one proposer. The time grows with the
 	// age of the freeze, so that a merge of any size ends in time at last.
 	minProposalInterval = 2 * callTimeout
@@ -29,16 +28,13 @@ type proposer struct {
 	signer       *signer
 	startDelay   time.Duration
 	attemptCount int
-	// awaited are the members whose proposals have postponed a merge.
-	awaited ring.Slots
 	// cancels holds the running timer, merge or calls.
 	cancels []env.Cancel
 }
 
-// computeStartDelay returns the time from the freeze to the first merge of the member with rank. The
-// gaps grow, because each further proposer makes it likelier that the group is slow and not faulty.
+// computeStartDelay returns the time from the freeze to the first merge of the member with rank.
 func computeStartDelay(rank int) time.Duration {
-	return stepDelay + stepDelay*time.Duration(rank*(rank+8))/8
+	return stepDelay + proposerInterval*time.Duration(rank)
 }
 
 func startProposer(g *signer) *proposer {
@@ -57,8 +53,8 @@ func (p *proposer) skipFirstStep() {
 
 // scheduleMerge extends each stepDelay of delay for the load, so that the proposers keep their distance.
 func (p *proposer) scheduleMerge(delay time.Duration) {
-	wait := 2 * overload.Reply * overload.Wait(delay/stepDelay)
-	p.cancels = append(p.cancels, overload.StartTimer(p.handoff.env, p.handoff.transport, delay, wait, p.startMerge))
+	wait := overload.Reply * overload.Wait(delay/stepDelay)
+	p.cancels = append(p.cancels, p.handoff.startFallbackTimer(delay, wait, p.startMerge))
 }
 
 func (p *proposer) startMerge() {
@@ -66,13 +62,6 @@ func (p *proposer) startMerge() {
 	if h.stored != nil {
 		p.stop()
 		return
-	}
-	for slot, other := range p.signer.proposals {
-		if other.receivedAt != 0 && !p.awaited.Has(slot) {
-			p.awaited = p.awaited.With(slot)
-			p.scheduleMerge(proposalDuration + 3*other.hintDuration)
-			return
-		}
 	}
 	// A merge that has not ended starts again too, with a higher limit and with sources that have pruned.
 	p.stop()

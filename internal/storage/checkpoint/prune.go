@@ -56,8 +56,8 @@ func startPruner(g *signer) *pruner {
 
 func (p *pruner) scheduleSample(sampleCount int) {
 	h := p.signer.handoff
-	delay := ratelimit.ComputeBackoff(callTimeout/2, maxSampleInterval, sampleCount)
-	p.cancelSample = overload.StartTimer(h.env, h.transport, delay, overload.Fallback, func() {
+	delay := ratelimit.ComputeBackoff(callTimeout, maxSampleInterval, sampleCount)
+	p.cancelSample = h.startFallbackTimer(delay, overload.Fallback, func() {
 		if h.stored != nil {
 			return
 		}

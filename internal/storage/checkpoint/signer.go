@@ -25,6 +25,9 @@ const (
 // durationPerHint is the time that a collector needs to send one hint to its share, with half of its upload.
 const durationPerHint = 8 * time.Millisecond
 
+// maxAwaitedProposals limits the time for which colluding proposers can postpone the honest ones.
+const maxAwaitedProposals = 2
+
 // signer is the role of a frozen member.
 type signer struct {
 	handoff *handoff
@@ -39,6 +42,7 @@ type signer struct {
 	mayDiscard  func(keyspace.Key) bool
 	// proposals holds the latest proposal of each slot.
 	proposals                        []proposal
+	proposalCount                    int
 	cancelOwnRoot, cancelPublication env.Cancel
 }
 
@@ -168,7 +172,12 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 		reply(&message.Ack{})
 	case latest.root != m.Root || !isRecent && latest.reply != nil:
 		latest.cancel.Stop()
-		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: time.Duration(m.HintCount) * durationPerHint}
+		hintDuration := time.Duration(m.HintCount) * durationPerHint
+		if g.proposalCount < maxAwaitedProposals {
+			h.postponeFallbacks(3*stepDelay + 2*hintDuration)
+		}
+		g.proposalCount++
+		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: hintDuration}
 		latest.onIndex = func(index store.Index, hints []statesync.Entry, source ring.Contact) {
 			latest.cancel.Stop()
 			// Other members fetch the index from their collector, even if that cannot sign it.

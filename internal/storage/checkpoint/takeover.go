@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/ratelimit"
@@ -17,6 +18,9 @@ import (
 // maxPrefetchCount limits what a colluding proposer can make one member store without a checkpoint.
 const maxPrefetchCount = 64
 
+// durationPerRecord is the time that each missing record adds to a takeover, while all members fetch.
+const durationPerRecord = 40 * time.Millisecond
+
 // takeover is the role of a member of the successor. It downloads all known checkpoints at once,
 // because that of a colluding proposer may name records that nobody supplies.
 type takeover struct {
@@ -26,6 +30,8 @@ type takeover struct {
 	pickers                    [2]*statesync.Picker
 	cancelPoll, cancelPrefetch env.Cancel
 	cancels                    []env.Cancel
+	// hasFetched is set by the first checkpoint. A colluder could sign ever more that nobody can complete.
+	hasFetched bool
 }
 
 // TakeOver calls onDone once the store holds a checkpoint of the handoff from predecessor to
@@ -62,8 +68,8 @@ func (s *Service) TakeOver(predecessor, successor *ring.Config, onDone func()) e
 // schedulePoll asks random members for a checkpoint, in case the collector does not send one.
 func (t *takeover) schedulePoll(pollCount int) {
 	h := t.handoff
-	delay := ratelimit.ComputeBackoff(stepDelay, callTimeout/2, pollCount/4)
-	t.cancelPoll = overload.StartTimer(h.env, h.transport, env.AddJitter(h.env, delay), overload.Reply, func() {
+	delay := ratelimit.ComputeBackoff(2*stepDelay, callTimeout/2, pollCount/4)
+	t.cancelPoll = h.startFallbackTimer(env.AddJitter(h.env, delay), overload.Reply, func() {
 		t.schedulePoll(pollCount + 1)
 		picker := t.pickers[pollCount%len(t.pickers)]
 		member := picker.Config.Contact(picker.PickSlot(0))
@@ -116,6 +122,10 @@ func (t *takeover) fetchRecords(r *root) {
 	h := t.handoff
 	missing := t.listMissing(r)
 	t.cancelPrefetch.Stop()
+	if !t.hasFetched {
+		t.hasFetched = true
+		h.postponeFallbacks(min(2*stepDelay+time.Duration(len(missing))*durationPerRecord, 2*callTimeout))
+	}
 	t.cancels = append(t.cancels, h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {
 		h.log("checkpoint stored", "record_count", len(missing))
 		for h.stored = r; len(t.subscribers) > 0; {

@@ -208,7 +208,7 @@ func (c *comparison) handleSymbols(symbols sketch) error {
 	case c.symbolEnd == message.MaxSymbolCount:
 		return fmt.Errorf("%w: %d symbols do not decode", ErrWorkLimit, c.symbolEnd)
 	default:
-		c.symbolEnd *= 4
+		c.symbolEnd = max(2*c.symbolEnd, 4*firstSymbolCount)
 	}
 	return nil
 }

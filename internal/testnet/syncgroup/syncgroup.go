@@ -49,6 +49,8 @@ type Peer struct {
 	RejectsRecords bool
 	// EditReply, if set, returns the replacement of a reply, or nil to drop it.
 	EditReply func(request, reply message.Message) message.Message
+	// OnRequest, if set, observes each incoming message.
+	OnRequest func(*rpc.Request)
 	// IsSilent drops all incoming datagrams.
 	IsSilent bool
 	// RequestCount counts the incoming messages, and SuppliedCount the records in the replies.
@@ -109,6 +111,9 @@ func (peerHost) ListSuspects(*ring.Config) ring.Slots                  { return 
 
 func (p *Peer) handleRequest(request *rpc.Request) {
 	p.RequestCount++
+	if p.OnRequest != nil {
+		p.OnRequest(request)
+	}
 	intercepted := *request
 	intercepted.Reply = func(reply message.Message) {
 		if p.EditReply != nil {
