@@ -25,12 +25,12 @@ const (
 	// MaxSummaryEntries limits the entries of a SubtreeSummary.
 	MaxSummaryEntries = 256
 	// MaxHintCount limits the hints of a message.
-	MaxHintCount = 96
+	MaxHintCount = 512
 	// MaxSymbolCount is the length of the sketch of an index.
 	MaxSymbolCount = 1408
-	// MaxKeyCount limits the keys of a RecordBatchRequest.
+	// MaxKeyCount is the size of a RecordBatchRequest whose records a slow uplink sends in time.
 	MaxKeyCount = 16
-	// MaxBulkKeyCount replaces MaxKeyCount in a request with Bulk.
+	// MaxBulkKeyCount limits the keys of a RecordBatchRequest.
 	MaxBulkKeyCount = 32
 )
 
@@ -172,7 +172,6 @@ func (m *RecordBatchRequest) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Keys, MaxBulkKeyCount)
 	wire.SliceFunc(c, &m.MinSequences, MaxBulkKeyCount, wire.Uint[uint64])
 	c.Flags(&m.Bulk, &m.IsBackground, &m.IsOptional)
-	c.Require(m.Bulk || len(m.Keys) <= MaxKeyCount, "too many keys")
 }
 
 // RecordBatch answers RecordBatchRequest with the records of its keys, in order. It omits those

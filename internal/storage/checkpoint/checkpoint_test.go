@@ -16,7 +16,6 @@ import (
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
 	"pollen.example/pollen/internal/storage/store"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
@@ -167,18 +166,9 @@ func TestCheckpointKeepsASavedWrite(t *testing.T) {
 func TestHandoffOfManyPartialUpdatesSendsLittleTwice(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	require.Less(t, measureHandoffOverhead(t, 1), 3.0)
-}
-
-// On about one seed in four, members request records and the index again from saturated sources.
-func TestKnownBugHandoffOfManyPartialUpdatesCanSendThreeTimesTheirSize(t *testing.T) {
-	slowtest.Skip(t)
-	t.Parallel()
-	var overhead float64
-	for seed := uint64(2); seed <= 30 && overhead <= 3; seed++ {
-		overhead = measureHandoffOverhead(t, seed)
+	for seed := range uint64(4) {
+		require.Less(t, measureHandoffOverhead(t, seed+1), 3.0)
 	}
-	knownbug.ExpectMiss(t, "sent bytes for each missing byte", overhead, 3, 3.75)
 }
 
 // measureHandoffOverhead returns the bytes that a handoff sends for each byte that its members lack.

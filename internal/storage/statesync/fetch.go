@@ -117,8 +117,11 @@ func (f *fetch) resumeWorker(worker, missCount int) {
 			idleCount++
 		}
 	}
-	// Half a batch is the least that is worth a request of its own.
-	keyCount := min(max(len(f.queue)/idleCount+1, message.MaxKeyCount/2), message.MaxKeyCount)
+	keyCount := message.MaxKeyCount
+	if f.owner == nil {
+		// A random supplier lacks most of the records that differ among the members.
+		keyCount = message.MaxBulkKeyCount
+	}
 	for index, cancel := range f.workers {
 		if cancel == nil && f.requestBatch(index, keyCount, missCount) {
 			idleCount--
