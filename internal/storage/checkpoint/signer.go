@@ -174,7 +174,7 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 		latest.cancel.Stop()
 		hintDuration := time.Duration(m.HintCount) * durationPerHint
 		if g.proposalCount < maxAwaitedProposals {
-			h.postponeFallbacks(3*stepDelay + 2*hintDuration)
+			h.postponeFallbacks(stepDelay + 5*hintDuration/2)
 		}
 		g.proposalCount++
 		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: hintDuration}

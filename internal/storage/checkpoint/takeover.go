@@ -68,7 +68,11 @@ func (s *Service) TakeOver(predecessor, successor *ring.Config, onDone func()) e
 // schedulePoll asks random members for a checkpoint, in case the collector does not send one.
 func (t *takeover) schedulePoll(pollCount int) {
 	h := t.handoff
-	delay := ratelimit.ComputeBackoff(2*stepDelay, callTimeout/2, pollCount/4)
+	delay := ratelimit.ComputeBackoff(stepDelay, callTimeout/2, pollCount/4)
+	if h.predecessor.FindSlot(h.transport.Self()) >= 0 {
+		// A frozen member first waits for a proposal.
+		delay += stepDelay
+	}
 	t.cancelPoll = h.startFallbackTimer(env.AddJitter(h.env, delay), overload.Reply, func() {
 		t.schedulePoll(pollCount + 1)
 		picker := t.pickers[pollCount%len(t.pickers)]
