@@ -13,9 +13,7 @@ import (
 // resizing is a member's knowledge of its sibling during a merge, whose steps planner.Merge explains.
 type resizing struct {
 	// sibling is the newest known configuration of the other half.
-	sibling *ring.Config
-	// mergeRelease is the last decision of the upper half, held by the lower half.
-	mergeRelease     *view
+	sibling          *ring.Config
 	siblingCheckedAt time.Duration
 	// An upper half asked at siblingProbedAt whether the lower half serves, and it last did at siblingServedAt.
 	siblingProbedAt, siblingServedAt time.Duration
@@ -25,11 +23,6 @@ type resizing struct {
 func (m *membership) isSibling(config *ring.Config) bool {
 	return config.Prefix == m.config.Prefix.Sibling() && config.Era == m.config.Era && !config.IsLoading() &&
 		slices.Equal(config.SplitEpochs, m.config.SplitEpochs) && !m.network.Resets.IsReplaced(config.Ref)
-}
-
-// awaitsMerge reports whether the group has released its range and knows no merged successor yet.
-func (m *membership) awaitsMerge() bool {
-	return len(m.successors) == 1 && m.successors[0].config.Origin == ring.OriginMergeRelease
 }
 
 // prepareMerge follows the sibling while a merge is ordered or in progress.
@@ -49,7 +42,7 @@ func (m *membership) prepareMerge() {
 		return
 	}
 	m.sibling = proof.Config()
-	if m.mergeRelease != nil && !m.isMergeReleaseCurrent(m.mergeRelease) {
+	if m.mergeRelease != nil && !m.isRouteCurrent(m.mergeRelease) {
 		m.mergeRelease = nil
 	}
 	switch {
@@ -65,10 +58,10 @@ func (m *membership) prepareMerge() {
 	}
 }
 
-// isMergeReleaseCurrent is false for a release that colluders hid until the upper half had been recovered.
-func (m *membership) isMergeReleaseCurrent(release *view) bool {
-	route := m.router.Find(release.config.Prefix.FirstKey())
-	return route == nil || !route.Config().Supersedes(release.config.Ref)
+// isRouteCurrent reports whether no known route supersedes v. Colluders can withhold a release until the upper half has been recovered.
+func (s *services) isRouteCurrent(v *view) bool {
+	route := s.router.Find(v.config.Prefix.FirstKey())
+	return route == nil || !route.Config().Supersedes(v.config.Ref)
 }
 
 func buildMergeReleaseClaim(release *view) ring.Claim {
@@ -83,19 +76,12 @@ func (m *membership) confirmMergeRelease() {
 	}
 }
 
-// isMergeReleaseConfirmed reports whether too few members are left to request a recovery of the upper half
-// alone before the merge is overdue. After one, the merged configuration would never find its sources.
-func (m *membership) isMergeReleaseConfirmed() bool {
-	upper := m.mergeRelease.predecessors[0]
-	return upper.pool.ListSigners(buildMergeReleaseClaim(m.mergeRelease)).Count() >= upper.config.Quorum()
-}
-
 // acceptMergeRelease keeps v if it is the decision that this group waits for.
 func (m *membership) acceptMergeRelease(v *view) {
 	isMergeRelease := v.config.Origin == ring.OriginMergeRelease && v.isComplete() && len(v.predecessors) == 1
 	// The commitment may be in a successor whose handoff has stalled.
 	isMergePrepared := m.config.MergePrepared || slices.ContainsFunc(m.successors, func(successor *view) bool { return successor.config.MergePrepared })
-	if isMergeRelease && m.mergeRelease != v && isMergePrepared && m.isSibling(v.config) && m.isMergeReleaseCurrent(v) {
+	if isMergeRelease && m.mergeRelease != v && isMergePrepared && m.isSibling(v.config) && m.isRouteCurrent(v) {
 		m.mergeRelease = v
 		m.scheduleTick(m.timing.Debounce)
 	}

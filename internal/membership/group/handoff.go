@@ -21,13 +21,8 @@ const (
 	idleRepairFactor = 3
 )
 
-// handoff is a member's state in taking a range over and in passing it on.
+// handoff is a member's state in passing its range on, and in repairing it until then.
 type handoff struct {
-	// successors are decided, and durable.
-	successors []*view
-
-	// hasTakenOver is set if the member became ready in this process.
-	hasTakenOver bool
 	// served holds the successors for which the freeze or promise is durable.
 	served         []*view
 	reportedActive bool
@@ -36,8 +31,8 @@ type handoff struct {
 	// joint is set if the member was open at its freeze, in this process.
 	joint *replica.Joint
 
-	createdAt, frozenAt                                                          time.Duration
-	cancelTakeover, cancelLateTakeover, cancelCatchUp, cancelOffer, cancelRepair env.Cancel
+	frozenAt                  time.Duration
+	cancelOffer, cancelRepair env.Cancel
 }
 
 // freeze stops ordinary acknowledgements in this configuration, because successor is decided.
@@ -58,14 +53,6 @@ func (m *membership) freeze(successor *view) {
 		// The upper half takes no part in the decision of a merge.
 		m.notify(m.mergeRelease.config, m.mergeRelease.config.AllSlots(), successor)
 	}
-}
-
-// listServedViews returns the configurations for which the member is a source.
-func (m *membership) listServedViews() []*view {
-	if m.promised != nil {
-		return []*view{m.promised}
-	}
-	return slices.Clone(m.successors)
 }
 
 // startServing makes the member a source for its successors, once its freeze or promise is durable.
@@ -103,26 +90,6 @@ func (m *membership) mayDiscardUnsavedRecord(key keyspace.Key) bool {
 			(other.state.Has(lifecycle.TookOver) || other.allowsPartialVotes() || !slices.Contains(m.successors, other.view))
 	})
 }
-
-// listReplacements returns the proven configurations that take the range over from this member.
-func (m *membership) listReplacements() []*view {
-	if m.promised != nil && m.promised.proof != nil {
-		return []*view{m.promised}
-	}
-	return slices.DeleteFunc(slices.Clone(m.successors), func(v *view) bool { return v.config.Origin == ring.OriginMergeRelease })
-}
-
-// areAllReplacements reports whether the member has replacements and each satisfies condition.
-func (m *membership) areAllReplacements(condition func(*view) bool) bool {
-	if len(m.successors) == 0 && m.promised == nil {
-		return false
-	}
-	replacements := m.listReplacements()
-	return len(replacements) > 0 && !slices.ContainsFunc(replacements, func(v *view) bool { return !condition(v) })
-}
-
-// isReplaced reports whether the successors are active.
-func (m *membership) isReplaced() bool { return m.areAllReplacements((*view).isActive) }
 
 func (m *membership) advanceHandoff() {
 	for _, v := range append(m.listReplacements(), m.view) {

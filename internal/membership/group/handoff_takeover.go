@@ -10,6 +10,13 @@ import (
 	"pollen.example/pollen/internal/storage/statesync"
 )
 
+// takeover is a member's state in obtaining the records of its range.
+type takeover struct {
+	// hasTakenOver is set if the member became ready in this process.
+	hasTakenOver                                      bool
+	cancelTakeover, cancelLateTakeover, cancelCatchUp env.Cancel
+}
+
 // acquireState starts the transfers that the member needs before it may vote.
 func (m *membership) acquireState() {
 	if !m.state.Has(lifecycle.TookOver) && len(m.config.Predecessors) == 0 {

@@ -25,10 +25,13 @@ import (
 type membership struct {
 	*services
 	*view
-	manager *Manager
-	slot    int
-	state   lifecycle.State
+	manager   *Manager
+	slot      int
+	state     lifecycle.State
+	createdAt time.Duration
 
+	successorSet
+	takeover
 	handoff
 	lingering
 	resumption
@@ -60,6 +63,7 @@ type membership struct {
 func (g *Manager) addMembership(v *view) *membership {
 	now := g.env.Now()
 	m := &membership{services: &g.services, manager: g, view: v, slot: v.config.FindSlot(g.key.ID()), pulledAt: now, repairedAt: now}
+	m.successorSet = successorSet{own: v, ownState: &m.state, isCurrent: g.isRouteCurrent, isDropped: g.dropped.Includes}
 	m.createdAt, m.agreement = now, agreement.New(v.config, m.slot, agreement.State{})
 	m.channel = gossip.NewChannel(gossip.Options{
 		Env: g.env, Transport: g.transport, Host: m, Config: v.config, Slot: m.slot, Pool: &v.pool,
@@ -67,7 +71,7 @@ func (g *Manager) addMembership(v *view) *membership {
 		ReportDelay: g.timing.Debounce, ForwardsAllReady: v.proof != nil && len(v.proof.Steps) > 1,
 	})
 	m.watcher, v.member = g.detector.NewWatcher(v.config, m.slot), m
-	m.arbiter, m.stallDetector = m.newArbiter(), recovery.NewStallDetector(v.config, g.timing)
+	m.arbiter, m.stallDetector = m.newArbiter(), recovery.NewStallDetector(v.config, m.slot, g.timing)
 	options := candidates.MemberOptions{
 		Env: g.env, Transport: g.transport, Config: v.config, Tag: v.tag, Timing: g.timing,
 		FindList: m.findList, IsBusy: m.isBusy, ScheduleTick: m.scheduleTick,
@@ -113,12 +117,6 @@ func (m *membership) drop(replaced keyspace.Prefix) {
 
 func (m *membership) log(event string, attributes ...any) {
 	m.env.Logger().Debug(event, append([]any{"configuration", m.config.Ref}, attributes...)...)
-}
-
-// listRelatedViews returns the other configurations that the member waits for or acts on.
-func (m *membership) listRelatedViews() []*view {
-	related := append(slices.Clone(m.successors), m.promised, m.ordered, m.mergeRelease, m.outdatedOrder)
-	return slices.Compact(slices.DeleteFunc(related, func(v *view) bool { return v == nil }))
 }
 
 // advance takes the steps that a new statement or certificate can enable.

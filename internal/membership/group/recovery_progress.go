@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -13,22 +12,14 @@ import (
 	"pollen.example/pollen/internal/network/rpc"
 )
 
-// maxProgressHeartbeats limits the time for which progress postpones a stall, to 30 minutes. A faulty
-// source could supply new records for ever.
-const maxProgressHeartbeats = 90
-
 // progressFanout is the number of members that get each announcement, in turn.
 const progressFanout = 16
 
-// handoffProgress tells a slow handoff from one that cannot complete. A recovery would need the same
-// transfers, and stops reads until they end.
-type handoffProgress struct {
-	// A member that is not ready last advanced at advancedAt, and last checked that at advanceCheckedAt.
+// takeoverProgress is the state of a member that is not ready, and tells its predecessors that it advances.
+type takeoverProgress struct {
+	// The takeover last advanced at advancedAt, and the member last checked that at advanceCheckedAt.
 	advancedAt, advanceCheckedAt time.Duration
 	recipientCursor              int
-
-	// A member of a predecessor holds the time of the latest TakeoverProgress from each sender.
-	progressReports map[identity.ID]time.Duration
 }
 
 func (m *membership) recordTakeoverProgress() { m.advancedAt = m.env.Now() }
@@ -77,30 +68,7 @@ func (g *Manager) handleTakeoverProgress(request *rpc.Request, progress *message
 func (s *services) recordProgressReport(successor *view, from identity.ID) {
 	for _, predecessor := range successor.predecessors {
 		if m := predecessor.member; m != nil {
-			if m.progressReports == nil {
-				m.progressReports = map[identity.ID]time.Duration{}
-			}
-			m.progressReports[from] = s.env.Now()
+			m.stallDetector.RecordProgress(from, s.env.Now())
 		}
 	}
-}
-
-// getProgressLifetime returns the time for which a TakeoverProgress counts.
-func (m *membership) getProgressLifetime() time.Duration { return m.timing.Stall / 2 }
-
-// isProgressing reports whether successor lacks a ready quorum while an honest member's takeover
-// advances. Colluders can claim that for ever, so it takes more claims than a recovery tolerates.
-func (m *membership) isProgressing(successor *view) bool {
-	config, now := successor.config, m.env.Now()
-	if successor.certifyReady() != nil || now-max(m.frozenAt, m.orderedAt, m.createdAt) > maxProgressHeartbeats*m.timing.Heartbeat {
-		return false
-	}
-	hasClaimed := func(id identity.ID) bool { return env.IsRecent(m.progressReports[id], now, m.getProgressLifetime()) }
-	claimCount := 0
-	for _, member := range config.Members {
-		if hasClaimed(member.ID) {
-			claimCount++
-		}
-	}
-	return hasClaimed(m.key.ID()) || claimCount > config.Majority()-config.MinPromises()
 }

@@ -33,16 +33,6 @@ func (g *Manager) applyOrder(successor *view) {
 	}
 }
 
-// isOrderObsolete reports whether m.ordered outranks successor and must stay. A lower half has two orderers, its
-// arbiter and that of both halves, whose orders can be rivals of any rank. The next plan must cover both, or those who have promised to one cannot
-// promise to it. So a rival takes the place of an order that m.promised still holds.
-func (m *membership) isOrderObsolete(successor *view) bool {
-	if m.promised != nil && m.promised.config.Excludes(successor.hash) {
-		return true
-	}
-	return m.ordered != nil && m.ordered != m.promised && !m.isVoid(m.ordered) && m.ordered.config.Compare(successor.config.Ref) > 0
-}
-
 // applyUpperOrder handles, in a lower half, an order for the upper half that has released its range.
 func (m *membership) applyUpperOrder(successor *view) {
 	if successor.sharesPredecessor(m.mergeRelease.predecessors[0]) {
@@ -56,12 +46,6 @@ func (m *membership) applyUpperOrder(successor *view) {
 // sharesPredecessor reports whether v and other take over from a common configuration.
 func (v *view) sharesPredecessor(other *view) bool {
 	return slices.ContainsFunc(v.config.Predecessors, func(hash ring.Hash) bool { return slices.Contains(other.config.Predecessors, hash) })
-}
-
-// isOutdatedOrder reports whether successor was to replace a handoff that has completed. The member
-// does not promise to it, but others may have, so it counts until the next epoch makes it void.
-func (m *membership) isOutdatedOrder(successor *view) bool {
-	return m.isActive() && successor.sharesPredecessor(m.view)
 }
 
 // mayPromise reports whether successor also replaces every configuration that the member may
@@ -98,12 +82,6 @@ func buildPromiseClaim(successor *view) ring.Claim {
 		round |= 1 << 63
 	}
 	return ring.Claim{Kind: ring.ClaimPromise, Round: round, Subject: successor.hash}
-}
-
-// listUnprovenRecoveries returns the ordered successors that still lack promises. There are two
-// if the member could not promise to the latest order.
-func (m *membership) listUnprovenRecoveries() []*view {
-	return slices.Compact(slices.DeleteFunc([]*view{m.promised, m.ordered}, func(v *view) bool { return v == nil || v.proof != nil }))
 }
 
 // advanceRecovery publishes the promise, and proves a successor once enough have promised.

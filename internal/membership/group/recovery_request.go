@@ -25,19 +25,11 @@ const requesterCount = 8
 // The survivors sign one plan, its orderer orders it, and enough members of every
 // configuration that might still serve the range promise to it. The order and the promises prove the successor.
 type recoveryState struct {
-	// ordered is the newest known recovery of this configuration, or a rival of promised, the one that
-	// the member has promised to. They and recoveryPlans are durable.
-	ordered, promised *view
-	recoveryPlans     recovery.Plans
-	// outdatedOrder, in a lower half, is a recovery of the upper half that was ordered too late to be
-	// proven. The arbiter recovers both halves only with a plan that replaces it.
-	outdatedOrder *view
-
-	// voidOrders are the ordered successors for which the member has seen that they can never be proven.
-	voidOrders []ring.Hash
+	// recoveryPlans are those that the member has signed. They are durable.
+	recoveryPlans recovery.Plans
 
 	stallDetector *recovery.StallDetector
-	handoffProgress
+	takeoverProgress
 	stalled, hasReportedStall bool
 	// stall is the member's signature on its current plan.
 	stall *ring.Statement

@@ -17,12 +17,17 @@ func (m *membership) detectStall() bool {
 	vacantCount := reports.ListVacant().Count()
 	m.stallDetector.Observe(m.env.Now(), reports.Suspects.Count(), vacantCount)
 	wait := recovery.Wait{
-		IsProgressing: slices.ContainsFunc(m.listReplacements(), m.isProgressing), ProgressLifetime: m.getProgressLifetime(),
-		IsDepleted: 2*vacantCount > m.config.FaultLimit() && m.isBusy(), LacksSources: m.lacksSources(), SyncDelay: m.getSyncDelay(),
+		HandoffStartedAt: max(m.frozenAt, m.orderedAt, m.createdAt),
+		IsDepleted:       2*vacantCount > m.config.FaultLimit() && m.isBusy(), LacksSources: m.lacksSources(), SyncDelay: m.getSyncDelay(),
 		IsQuorumLossConfirmed: func() bool { return m.hasConfirmedQuorumLoss() && (m.stalled || m.haveCandidatesAnswered()) },
 		ExtendTimeout: func(timeout time.Duration) time.Duration {
 			return overload.ExtendTimeout(m.transport, timeout, overload.Fallback)
 		},
+	}
+	for _, successor := range m.listReplacements() {
+		if successor.certifyReady() == nil {
+			wait.Unready = append(wait.Unready, successor.config)
+		}
 	}
 	switch {
 	case m.promised != nil && m.promised.proof == nil:

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"bytes"
 	"slices"
 
 	"pollen.example/pollen/internal/format/ring"
@@ -11,23 +10,6 @@ import (
 // merge, one half may promise to it while the other moves on. So an order binds every configuration
 // that it names until it is void: one of them has handed its range to a configuration that the order
 // leaves out. That took a quorum of members that never promise to it. See spec/void_order.pml.
-
-// listVoidOrders returns, in ascending order, the orders that the member has found void, and those
-// that the signers of its latest orders have.
-func (m *membership) listVoidOrders() []ring.Hash {
-	hashes := slices.Clone(m.voidOrders)
-	for _, v := range []*view{m.ordered, m.promised} {
-		if v != nil {
-			hashes = append(hashes, v.config.VoidOrders()...)
-		}
-	}
-	slices.SortFunc(hashes, func(a, b ring.Hash) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Compact(hashes)
-}
-
-func (m *membership) isVoid(v *view) bool {
-	return v.proof == nil && slices.Contains(m.listVoidOrders(), v.hash)
-}
 
 // checkOtherHalves follows the ranges that the unproven recovery ordered replaces beside the member's own.
 func (m *membership) checkOtherHalves(ordered *view) {

@@ -27,6 +27,7 @@ func TestUnreadyMemberIsNoSourceForAPlanThatOmitsEarlierRecoveries(t *testing.T)
 	}
 	isSource := func(source, successor *view, isReady bool) bool {
 		m := &membership{services: &g.services, view: source, agreement: agreement.New(source.config, 0, agreement.State{})}
+		m.successorSet = successorSet{own: source, ownState: &m.state}
 		if isReady {
 			m.state.Add(lifecycle.TookOver)
 		}

@@ -1,15 +1,22 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/timing"
 )
 
-// stallSyncCount is the number of consecutive Syncs that a whole agreement or handoff may take.
-const stallSyncCount = 8
+const (
+	// stallSyncCount is the number of consecutive Syncs that a whole agreement or handoff may take.
+	stallSyncCount = 8
+	// maxProgressHeartbeats limits the time for which progress postpones a stall, to 30 minutes. A faulty source could
+	// supply new records for ever.
+	maxProgressHeartbeats = 90
+)
 
 // Phase is what a member waits for.
 type Phase uint8
@@ -33,9 +40,9 @@ type Wait struct {
 	Phase Phase
 	// StartedAt is the start of Phase, or zero if no agreement is due.
 	StartedAt time.Duration
-	// IsProgressing is set while the takeover of a successor advances. Such a claim counts for ProgressLifetime.
-	IsProgressing    bool
-	ProgressLifetime time.Duration
+	// Unready holds the proven successors that lack a ready quorum. Their handoff runs since HandoffStartedAt.
+	Unready          []*ring.Config
+	HandoffStartedAt time.Duration
 	// IsDepleted is set while half of the slack is vacant. Colluders may then be part of every quorum, and reads may be failing.
 	IsDepleted bool
 	// LacksSources is set if the member, which holds the range, is not yet ready in its successor. That takes a few round
@@ -54,19 +61,22 @@ type Wait struct {
 // agreement or handoff that takes too long counts as well as missing members.
 type StallDetector struct {
 	config *ring.Config
+	slot   int
 	timing *timing.Intervals
 	// isolatedAt is when the member began to suspect more than FaultLimit others, and quorumLostAt when the reports began
 	// to show that many vacancies. Both are zero otherwise.
 	isolatedAt, quorumLostAt time.Duration
 	// partitionedAt is the latest time at which the member had been isolated for a heartbeat.
 	partitionedAt time.Duration
+	// progressReports holds the time at which each member of a successor has last said that its takeover advances.
+	progressReports map[identity.ID]time.Duration
 	// progressedAt is when the handoff was last seen to advance.
 	progressedAt time.Duration
 }
 
-// NewStallDetector returns the detector of a member of config.
-func NewStallDetector(config *ring.Config, intervals *timing.Intervals) *StallDetector {
-	return &StallDetector{config: config, timing: intervals}
+// NewStallDetector returns the detector of the member in slot of config.
+func NewStallDetector(config *ring.Config, slot int, intervals *timing.Intervals) *StallDetector {
+	return &StallDetector{config: config, slot: slot, timing: intervals, progressReports: map[identity.ID]time.Duration{}}
 }
 
 // Observe records the numbers of the member's suspects and of the vacant slots. It precedes each call of IsStalled.
@@ -94,10 +104,39 @@ func (d *StallDetector) WasPartitioned(now time.Duration) bool {
 	return env.IsRecent(d.partitionedAt, now, d.timing.Batch)
 }
 
+// RecordProgress records that the takeover of id, a member of a successor, advances. That tells a slow handoff from one
+// that cannot complete. A recovery would need the same transfers, and stops reads until they end.
+func (d *StallDetector) RecordProgress(id identity.ID, now time.Duration) {
+	d.progressReports[id] = now
+}
+
+// getProgressLifetime returns the time for which a report of progress counts.
+func (d *StallDetector) getProgressLifetime() time.Duration { return d.timing.Stall / 2 }
+
+// isProgressing reports whether the takeover of an honest member advances. Colluders can claim that for ever, so it takes
+// the member's own report, or more than a recovery tolerates.
+func (d *StallDetector) isProgressing(now time.Duration, w Wait) bool {
+	if now-w.HandoffStartedAt > maxProgressHeartbeats*d.timing.Heartbeat {
+		return false
+	}
+	hasReported := func(member ring.Member) bool {
+		return env.IsRecent(d.progressReports[member.ID], now, d.getProgressLifetime())
+	}
+	return slices.ContainsFunc(w.Unready, func(successor *ring.Config) bool {
+		reportCount := 0
+		for _, member := range successor.Members {
+			if hasReported(member) {
+				reportCount++
+			}
+		}
+		return hasReported(d.config.Members[d.slot]) || reportCount > successor.Majority()-successor.MinPromises()
+	})
+}
+
 // IsStalled reports whether the group cannot complete the transition that w describes.
 func (d *StallDetector) IsStalled(now time.Duration, w Wait) bool {
 	// The takeover of a recovery starts with its proof.
-	if w.IsProgressing || w.Phase == PhasePromises {
+	if d.isProgressing(now, w) || w.Phase == PhasePromises {
 		d.progressedAt = now
 	}
 	needsQuorum := w.Phase == PhaseAgreement || w.Phase == PhaseHandoff
@@ -125,7 +164,7 @@ func (d *StallDetector) selectTimeout(w Wait) (since, timeout time.Duration) {
 		return max(w.StartedAt, d.progressedAt), max(d.timing.Tick, timing.CallTimeout)
 	case w.Phase == PhaseHandoff:
 		// The timeout runs from the last announcements of progress, not from their expiry.
-		return max(w.StartedAt, d.progressedAt-w.ProgressLifetime), stall
+		return max(w.StartedAt, d.progressedAt-d.getProgressLifetime()), stall
 	default:
 		return w.StartedAt, stall
 	}

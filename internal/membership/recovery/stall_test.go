@@ -12,20 +12,26 @@ import (
 
 const (
 	startedAt = time.Hour
-	never     = 10 * time.Minute
+	never     = 40 * time.Minute
 )
 
 func newTestDetector() *StallDetector {
 	config := &ring.Config{Members: make([]ring.Member, ring.MaxGroupSize)}
-	return NewStallDetector(config, timing.NewIntervals(ring.DefaultTiming().Heartbeat))
+	for slot := range config.Members {
+		config.Members[slot].ID[0] = byte(slot)
+	}
+	return NewStallDetector(config, 0, timing.NewIntervals(ring.DefaultTiming().Heartbeat))
 }
 
-// measureTimeout returns the last whole second of wait without a stall. The takeover advances for progressDuration.
-func measureTimeout(wait Wait, vacantCount int, progressDuration time.Duration) time.Duration {
+// measureTimeout returns the last whole second of wait without a stall. reporters claim progress for progressDuration.
+func measureTimeout(wait Wait, vacantCount int, reporters ring.Slots, progressDuration time.Duration) time.Duration {
 	d := newTestDetector()
+	wait.Unready, wait.HandoffStartedAt = []*ring.Config{d.config}, startedAt
 	wait.ExtendTimeout = func(timeout time.Duration) time.Duration { return timeout }
 	for elapsed := time.Duration(0); elapsed <= never; elapsed += time.Second {
-		wait.IsProgressing = progressDuration > 0 && elapsed <= progressDuration
+		for slot := range reporters.All() {
+			d.RecordProgress(d.config.Members[slot].ID, startedAt+min(elapsed, progressDuration))
+		}
 		d.Observe(startedAt+elapsed, vacantCount, vacantCount)
 		if d.IsStalled(startedAt+elapsed, wait) {
 			return elapsed - time.Second
@@ -36,9 +42,12 @@ func measureTimeout(wait Wait, vacantCount int, progressDuration time.Duration) 
 
 func TestTimeoutOfEachPhase(t *testing.T) {
 	const second = time.Second
+	const own, eleven, twelve ring.Slots = 1, 0xffe, 0x1ffe
+	handoff := Wait{Phase: PhaseHandoff}
 	for name, test := range map[string]struct {
 		wait                       Wait
 		vacantCount                int
+		reporters                  ring.Slots
 		isConfirmed, isIdle        bool
 		progressDuration, expected time.Duration
 	}{
@@ -50,21 +59,22 @@ func TestTimeoutOfEachPhase(t *testing.T) {
 		"depleted agreement":         {wait: Wait{IsDepleted: true}, expected: 10 * second},
 		"depleted handoff":           {wait: Wait{Phase: PhaseHandoff, IsDepleted: true}, expected: 40 * second},
 		"that without sources":       {wait: Wait{Phase: PhaseHandoff, IsDepleted: true, LacksSources: true}, expected: 5 * second},
-		"handoff that advances": {
-			wait: Wait{Phase: PhaseHandoff, ProgressLifetime: 20 * second}, progressDuration: 100 * second, expected: 120 * second,
-		},
-		"merge without a quorum":    {wait: Wait{Phase: PhaseMerge}, vacantCount: 22, isConfirmed: true, expected: 50 * second},
-		"promises without a quorum": {wait: Wait{Phase: PhasePromises}, vacantCount: 22, isConfirmed: true, expected: 10 * second},
-		"takeover of a second plan": {wait: Wait{Phase: PhaseTakeover, PredecessorCount: 2}, vacantCount: 22, expected: 80 * second},
+		"own takeover advances":      {wait: handoff, reporters: own, progressDuration: 100 * second, expected: 139 * second},
+		"twelve others advance":      {wait: handoff, reporters: twelve, progressDuration: 100 * second, expected: 139 * second},
+		"colluders claim progress":   {wait: handoff, reporters: eleven, progressDuration: never, expected: 40 * second},
+		"endless progress":           {wait: handoff, reporters: twelve, progressDuration: never, expected: 30*time.Minute + 20*second},
+		"merge without a quorum":     {wait: Wait{Phase: PhaseMerge}, vacantCount: 22, isConfirmed: true, expected: 50 * second},
+		"promises without a quorum":  {wait: Wait{Phase: PhasePromises}, vacantCount: 22, isConfirmed: true, expected: 10 * second},
+		"takeover of a second plan":  {wait: Wait{Phase: PhaseTakeover, PredecessorCount: 2}, vacantCount: 22, expected: 80 * second},
 		"takeover that advances": {
-			wait: Wait{Phase: PhaseTakeover, PredecessorCount: 1}, progressDuration: 100 * second, expected: 140 * second,
+			wait: Wait{Phase: PhaseTakeover, PredecessorCount: 1}, reporters: own, progressDuration: 100 * second, expected: 159 * second,
 		},
 	} {
 		if !test.isIdle {
 			test.wait.StartedAt = startedAt
 		}
 		test.wait.IsQuorumLossConfirmed = func() bool { return test.isConfirmed }
-		require.Equal(t, test.expected, measureTimeout(test.wait, test.vacantCount, test.progressDuration), name)
+		require.Equal(t, test.expected, measureTimeout(test.wait, test.vacantCount, test.reporters, test.progressDuration), name)
 	}
 }
 
