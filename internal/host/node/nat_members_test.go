@@ -131,6 +131,8 @@ func TestGroupThatLostAllReachableMembersIsFoundWithoutTheSupervisor(t *testing.
 	n.RestartPeers(n.Peers[:8])
 	route := n.replaceReachableMembers(false)
 	n.RunFor(10 * time.Second)
+	// The relays outside the group also lead to it, but a route with enough reachable members has none.
+	require.Positive(t, n.Peers[8].Router.Find(keyspace.Key{}).Config().Compare(route.Config().Ref), "the bootstrap peer got no offer")
 	n.requireAllSavedThrough(route)
 	n.requireAllSavedThrough()
 	n.WriteAll()

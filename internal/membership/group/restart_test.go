@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
@@ -30,7 +31,8 @@ func TestRestartedMembersStoreNoWriteUntilAQuorumHasCaughtUp(t *testing.T) {
 	n.RunFor(4 * time.Second)
 	for _, peer := range n.Peers[len(late):] {
 		require.Equal(t, "active", peer.Groups.Statuses()[0].State)
-		require.EqualValues(t, cluster.RecordCount, peer.Status().RecordCount)
+		entryCount, _ := peer.Groups.Store().Usage(keyspace.Prefix{})
+		require.EqualValues(t, cluster.RecordCount, entryCount, "the member has stored the record or its promise")
 	}
 
 	n.IsCallDropped = nil
