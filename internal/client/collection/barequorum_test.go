@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -109,6 +108,5 @@ func TestClientWithALossyLinkResumesSoonAfterAStall(t *testing.T) {
 }
 
 func TestClientWithALossyLinkResumesSoonAfterALongStall(t *testing.T) {
-	failureCount := countFailedReadsAfterStalls(t, 16*time.Second)
-	knownbug.ExpectMiss(t, "failed reads after the stall", failureCount, 0, 120)
+	require.Zero(t, countFailedReadsAfterStalls(t, 16*time.Second))
 }

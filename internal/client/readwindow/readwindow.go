@@ -21,8 +21,6 @@ const (
 	maxRangeWrites = 1024
 	// maxRanges limits the ranges whose windows a client remembers.
 	maxRanges = 1024
-	// congestionMemory is how long an idle window keeps a reduced capacity.
-	congestionMemory = 5 * time.Second
 )
 
 // Set holds the windows of one client.
@@ -34,12 +32,6 @@ type Set struct {
 	ranges    *lru.Cache[keyspace.Prefix, *rangeWindows]
 }
 
-// rangeWindows are separate, because a range serves reads while a handoff pauses its writes.
-type rangeWindows struct {
-	reads, writes semaphore
-	saturation    saturation
-}
-
 // NewSet returns windows at their full capacity.
 func NewSet(e env.Env, t rpc.Transport, router *routing.Router) *Set {
 	return &Set{env: e, transport: t, router: router, client: newSemaphore(e, MaxReads), ranges: lru.New[keyspace.Prefix, *rangeWindows](maxRanges)}
@@ -48,24 +40,18 @@ func NewSet(e env.Env, t rpc.Transport, router *routing.Router) *Set {
 func (s *Set) openRange(route *routing.Route) *rangeWindows {
 	windows, found := s.ranges.Get(route.Config.Prefix)
 	if !found {
-		windows = &rangeWindows{newSemaphore(s.env, MaxRangeReads), newSemaphore(s.env, maxRangeWrites), saturation{env: s.env, transport: s.transport}}
-		windows.saturation.onEnded = func() {
-			windows.reads.endPause()
-			windows.writes.endPause()
-		}
+		windows = &rangeWindows{reads: newSemaphore(s.env, MaxRangeReads), writes: newSemaphore(s.env, maxRangeWrites), env: s.env, transport: s.transport}
 		s.ranges.Add(route.Config.Prefix, windows)
 	}
-	windows.saturation.route = route
+	windows.route = route
 	return windows
 }
 
 // CountRunning returns the number of reads that hold a permit for the range of route.
 func (s *Set) CountRunning(route *routing.Route) int { return s.openRange(route).reads.used }
 
-// IsSaturated reports whether the members of route have recently reported saturated processors.
-func (s *Set) IsSaturated(route *routing.Route) bool {
-	return s.openRange(route).saturation.isSaturated()
-}
+// IsSaturated reports whether an overload makes the client pause between its reads in the range of route.
+func (s *Set) IsSaturated(route *routing.Route) bool { return s.openRange(route).reads.isPausing() }
 
 // GetCapacity returns how many reads of the range of key may run at once. That is MaxRangeReads if
 // none has succeeded within maxSilence.
@@ -83,27 +69,28 @@ func (s *Set) GetCapacity(key keyspace.Key, maxSilence time.Duration) int {
 type Permits struct {
 	signal            overload.Signal
 	ofRange, ofClient *permit
-	// saturation is that of the range, if ofRange is set.
-	saturation *saturation
-	isWrite    bool
+	// windows are those of the range, if ofRange is set.
+	windows *rangeWindows
+	// isNearlyDone lets the next round of a read precede newer reads. A refused one would only be refused again.
+	isWrite, isNearlyDone bool
 }
 
 // Acquire fills p, and runs onGranted later, once the range of key and the client have capacity.
 func (s *Set) Acquire(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
-	s.acquireForRead(p, key, deadline, onGranted, (*semaphore).acquire)
+	s.acquireForRead(p, key, p.isNearlyDone, deadline, onGranted)
 }
 
 // AcquireFirst is Acquire ahead of the reads that wait.
 func (s *Set) AcquireFirst(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
-	s.acquireForRead(p, key, deadline, onGranted, (*semaphore).acquireFirst)
+	s.acquireForRead(p, key, true, deadline, onGranted)
 }
 
-func (s *Set) acquireForRead(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func(), acquire func(*semaphore, time.Duration, func()) *permit) {
+func (s *Set) acquireForRead(p *Permits, key keyspace.Key, isFirst bool, deadline time.Duration, onGranted func()) {
 	*p = Permits{signal: s.transport}
-	acquireOfClient := func() { p.ofClient = acquire(&s.client, deadline, onGranted) }
+	acquireOfClient := func() { p.ofClient = s.client.acquire(isFirst, deadline, onGranted) }
 	if route := s.router.FindRoute(key); route != nil {
 		windows := s.openRange(route)
-		p.ofRange, p.saturation = acquire(&windows.reads, deadline, acquireOfClient), &windows.saturation
+		p.ofRange, p.windows = windows.reads.acquire(isFirst, deadline, acquireOfClient), windows
 	} else {
 		acquireOfClient()
 	}
@@ -114,57 +101,53 @@ func (s *Set) AcquireForWrite(p *Permits, key keyspace.Key, deadline time.Durati
 	*p = Permits{signal: s.transport, isWrite: true}
 	if route := s.router.FindRoute(key); route != nil {
 		windows := s.openRange(route)
-		p.ofRange, p.saturation = windows.writes.acquire(deadline, onGranted), &windows.saturation
+		p.ofRange, p.windows = windows.writes.acquire(false, deadline, onGranted), windows
 	} else {
 		onGranted()
 	}
 }
 
-// AllowRejection runs onRejected instead of a grant if the queue of the range is far too long for the deadline.
-// Each waiting read costs memory and garbage collection time.
-func (p *Permits) AllowRejection(onRejected func()) {
-	if p.ofRange != nil {
-		p.ofRange.onRejected = onRejected
-	}
-}
+// ReportCongestion handles a round that has failed by many votes. Only an overload slows writes, so that they resume at once after a handoff.
+func (p *Permits) ReportCongestion() { p.reportFailure(!p.isWrite) }
 
-// ReportCongestion handles refusals or a failed round. They slow writes only while the members are saturated or behind relays,
-// and the reads of other ranges only while the load signal, which is a median over many peers, is raised.
-func (p *Permits) ReportCongestion() {
-	if p.ofRange != nil {
-		if p.saturation.probe(); !p.isWrite || p.saturation.getDelay() > 0 || p.isRelayedWrite() {
-			p.ofRange.reportCongestion()
-		}
-	}
-	if p.ofClient != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin {
-		p.ofClient.reportCongestion()
-	}
-}
-
-// ReportLoss handles a round that lacks only a few votes. That is congestion only while the members are saturated, or for a relayed write.
+// ReportLoss handles a round that lacks only a few votes.
 func (p *Permits) ReportLoss() {
+	p.isNearlyDone = p.ofRange != nil
+	p.reportFailure(false)
+}
+
+func (p *Permits) reportFailure(isCongestion bool) {
+	isOverloaded := false
 	if p.ofRange != nil {
-		if p.saturation.probe(); p.saturation.isSaturated() || p.isRelayedWrite() {
-			p.ReportCongestion()
+		if p.signal.GetLoadDelay() > 0 {
+			p.windows.probe()
 		}
+		isOverloaded = p.windows.isSaturated()
+		// A leader behind a relay cannot refuse a write when the queue of that relay is long.
+		isCongestion = isCongestion || isOverloaded || p.isWrite && p.windows.route.HasRelayedMonitors()
+	}
+	if isCongestion {
+		p.reduceWindows(isOverloaded)
 	}
 }
 
-// isRelayedWrite reports whether p is for a write whose leader may be behind a relay. That cannot refuse it when the relay's queue is long.
-func (p *Permits) isRelayedWrite() bool { return p.isWrite && p.saturation.route.HasRelayedMonitors() }
+// reduceWindows slows the reads of other ranges only while the load signal, which is a median over many peers, is raised.
+func (p *Permits) reduceWindows(isOverloaded bool) {
+	p.ofRange.reportCongestion(isOverloaded)
+	if p.ofClient != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin {
+		p.ofClient.reportCongestion(false)
+	}
+}
 
-// ReportRefusals takes the number of members that have refused the round. One may be faulty or slow.
+// ReportRefusals takes the number of members that have refused the round. One may be faulty or slow, and a write has other leaders.
 func (p *Permits) ReportRefusals(refusalCount int) {
-	if refusalCount > 1 {
-		p.ReportCongestion()
+	if refusalCount > 1 && !p.isWrite {
+		p.reduceWindows(false)
 	}
 }
 
 // Release ends or withdraws the claims. It is idempotent.
 func (p *Permits) Release(succeeded bool) {
-	if p.ofRange != nil {
-		p.ofRange.pauseGrants(succeeded, p.saturation.getDelay())
-	}
 	p.ofRange.release(succeeded)
 	p.ofClient.release(succeeded)
 }

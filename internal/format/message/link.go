@@ -43,12 +43,15 @@ type Pong struct {
 	Observed netip.AddrPort
 	// DelayMillis is the time that the Ping has waited for the processor of its receiver.
 	DelayMillis uint32
+	// UtilizationPercent is that of its processor or its upload, whichever is higher.
+	UtilizationPercent uint8
 }
 
 // Code implements wire.Value.
 func (m *Pong) Code(c *wire.Codec) {
 	c.Address(&m.Observed)
 	wire.Uint(c, &m.DelayMillis)
+	wire.Uint(c, &m.UtilizationPercent)
 }
 
 // Heartbeat is a one-way message that shows liveness and keeps a NAT mapping open. The

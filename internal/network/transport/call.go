@@ -21,6 +21,9 @@ const (
 	directAttemptCount = 2
 	// slowReplyDelay is the time that a recently heard peer gets before that. Its whole reply would follow the relay.
 	slowReplyDelay = 1500 * time.Millisecond
+	// minOutageFailures calls that fail without a datagram from any peer show that the process is cut off, which doubles its
+	// retransmission timeouts.
+	minOutageFailures = 8
 	// relayTimeoutMargin is added to the retransmission timeout of an unmeasured relayed path.
 	relayTimeoutMargin = 200 * time.Millisecond
 )
@@ -238,6 +241,9 @@ func (t *Endpoint) recordAttempt(c *call, via path) {
 // getRetryInterval returns the retransmission timeout. It backs off once all paths were tried, and with each failed call to the peer.
 func (c *call) getRetryInterval() time.Duration {
 	interval := c.peer.rtt.getTimeout(c.silenceCount + c.refusalCount - c.countPromptAttempts() + 2*c.peer.failureCount)
+	if c.peer.endpoint.isCutOff() {
+		interval *= 2
+	}
 	if c.via.relay != nil && c.peer.rtt.smoothed == 0 {
 		interval += relayTimeoutMargin
 	}
@@ -246,6 +252,8 @@ func (c *call) getRetryInterval() time.Duration {
 	}
 	return interval + c.loadMargin*time.Duration(max(c.silenceCount, 1)) + c.retryDelay
 }
+
+func (s *socketState) isCutOff() bool { return s.failureCount >= minOutageFailures }
 
 // awaitResponse sets the timer of c to its next retransmission, or else to its deadline.
 func (t *Endpoint) awaitResponse(c *call) {
@@ -308,6 +316,7 @@ func (t *Endpoint) expireCall(c *call) {
 		err = rpc.ErrOverloaded
 	} else if c.peer != nil && !c.responded && !c.isInternal {
 		c.peer.failureCount++
+		t.failureCount++
 		if c.measuresPath() {
 			t.expiredCalls.Add(c.request.exchange, c.request.firstSentAt)
 		}

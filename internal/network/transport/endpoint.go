@@ -79,6 +79,8 @@ type socketState struct {
 	stats   Stats
 	load    overload.Meter
 	floor   delayFloor
+	// failureCount is the number of calls that have timed out since the latest authentic datagram.
+	failureCount int
 	// expiredCalls holds when the latest calls without a response were first sent.
 	expiredCalls *lru.Cache[packet.Exchange, time.Duration]
 	// addressUses holds the latest datagrams of each remote address.

@@ -53,7 +53,7 @@ func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *t
 	if peer.addressSeenAt > state.challengedAt {
 		state.challengeCount = 0
 	}
-	isDue := state.challengeCount == 0 || now-state.challengedAt >= minPunchInterval<<(state.challengeCount-1)
+	isDue := !t.isCutOff() && (state.challengeCount == 0 || now-state.challengedAt >= minPunchInterval<<(state.challengeCount-1))
 	if isDue {
 		state.challengedAt, state.challengeCount = now, min(state.challengeCount+1, maxHintBackoff+1)
 	}

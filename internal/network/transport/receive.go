@@ -67,6 +67,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 	}
 	now := t.env.Now()
 	t.noteReception()
+	t.failureCount = 0
 	peer = t.links.retain(peer)
 	peer.lastReceived, peer.knewLinkAt, peer.failureCount = now, now, 0
 	peer.mtu.isRequested = frames[0].kind == kindNarrow

@@ -91,7 +91,10 @@ func (t *Endpoint) deliverLocally(payload []byte, reply func(message.Message)) {
 func (t *Endpoint) runHandler(request *rpc.Request) {
 	switch m := request.Message.(type) {
 	case *message.Ping:
-		request.Reply(&message.Pong{Observed: request.Address, DelayMillis: uint32(t.env.GetReceiveDelay().Milliseconds())})
+		request.Reply(&message.Pong{
+			Observed: request.Address, DelayMillis: uint32(t.env.GetReceiveDelay().Milliseconds()),
+			UtilizationPercent: uint8(100 * min(max(t.env.GetProcessorUtilization(), t.GetUploadUtilization()), 1)),
+		})
 	case *message.PathTest:
 		answerPathTest(request)
 	case *message.Heartbeat:
