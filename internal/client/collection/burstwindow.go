@@ -20,6 +20,8 @@ const (
 	burstSampleCount = 8
 	// maxAckWait is how long a silent entry occupies the window.
 	maxAckWait = 300 * time.Millisecond
+	// burstDuration covers the reads of a login on most links.
+	burstDuration = 3 * time.Second
 )
 
 // burstWindow paces the first reads of many groups by their acknowledgements. The upload rate follows the uplink only
@@ -27,9 +29,10 @@ const (
 // It observes the shared reads that pass through it as a Transport.
 type burstWindow struct {
 	rpc.Transport
-	env      env.Env
-	waiting  []func()
-	isPacing bool
+	env     env.Env
+	waiting []func()
+	// pacedAt is when the latest first contact of a burst began to wait, or zero.
+	pacedAt time.Duration
 	// extraCapacity is added to minBurstWindow. It and the samples last until no read is pending.
 	pendingCount, extraCapacity int
 	// samples holds the latest times to an acknowledgement, and lowest is the least of all.
@@ -44,9 +47,11 @@ func (w *burstWindow) admit(isRetry bool, start func()) {
 	} else {
 		w.waiting = append(w.waiting, start)
 	}
-	w.isPacing = true
 	w.startWaiting()
 }
+
+// isPacing reports whether the reads of a burst may still run.
+func (w *burstWindow) isPacing() bool { return env.IsRecent(w.pacedAt, w.env.Now(), burstDuration) }
 
 func (w *burstWindow) startWaiting() {
 	for len(w.waiting) > 0 && w.pendingCount < minBurstWindow+w.extraCapacity {
@@ -55,13 +60,17 @@ func (w *burstWindow) startWaiting() {
 		start()
 	}
 	if w.pendingCount == 0 {
-		*w = burstWindow{Transport: w.Transport, env: w.env}
+		*w = burstWindow{Transport: w.Transport, env: w.env, pacedAt: w.pacedAt}
 	}
 }
 
 // Call implements rpc.Transport.
 func (w *burstWindow) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
 	if _, isRead := m.(*message.SharedRead); !isRead {
+		if w.isPacing() {
+			// A challenge takes less time than padding.
+			options.ReplySize = 0
+		}
 		return w.Transport.Call(to, m, options, onReply)
 	}
 	queueDelay, isPending := w.GetQueueDelay(), true
@@ -103,9 +112,17 @@ func (w *burstWindow) estimateQueueDelay() time.Duration {
 	return slices.Min(w.samples) - w.lowest
 }
 
+// estimateAckDelay returns the time that the most punctual of the latest acknowledgements has taken beyond a usual round trip.
+func (w *burstWindow) estimateAckDelay() time.Duration {
+	if len(w.samples) < burstSampleCount {
+		return 0
+	}
+	return max(slices.Min(w.samples)-rpc.AddTimeoutMargin(rpc.AssumedRTT), 0)
+}
+
 // GetLoadDelay implements rpc.Transport. A read and its cookie echo both pass the queue.
 func (w *burstWindow) GetLoadDelay() time.Duration {
-	if !w.isPacing {
+	if !w.isPacing() {
 		return w.Transport.GetLoadDelay()
 	}
 	return max(w.Transport.GetLoadDelay(), w.estimateQueueDelay()/2)

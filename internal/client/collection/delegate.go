@@ -29,8 +29,8 @@ const (
 	maxDirectReads, maxDirectUpload = 6, 0.6
 	// A direct read that has had maxDirectRounds further rounds asks an entry.
 	maxDirectRounds = 1
-	// A client has fewer entries above each of these utilizations of its processor.
-	busyUtilization, highUtilization = 0.2, 0.8
+	// A client has fewer entries above this utilization of its processor.
+	busyUtilization = 0.2
 	// linkSlack covers the variation of the queue in a congested link.
 	linkSlack = 150 * time.Millisecond
 	// From an ackDelay of congestedAckDelay, a read replaces no entry and has one attempt in each round. The measure lasts for ackDelayLifetime.
@@ -279,7 +279,10 @@ func (c *Collector) scheduleFlush(key batchKey, b *batcher, delay time.Duration)
 
 // startBatch starts the delegation of calls. In a burst, the first contact with a group waits for the uplink.
 func (c *Collector) startBatch(calls []*Call, isBusy bool, onEnded func()) {
-	if !c.bursts.isPacing && (calls[0].target != nil || c.readCount <= smallBurst) {
+	if calls[0].target == nil && c.readCount > smallBurst {
+		c.bursts.pacedAt = c.env.Now()
+	}
+	if !c.bursts.isPacing() {
 		c.startDelegation(calls, isBusy, onEnded)
 		return
 	}
@@ -342,7 +345,7 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	switch {
 	case collector.hasLinkDelay() && !isBusy && collector.readCount <= smallBurst && (isFailing || leadsItself):
 		return 2
-	case isBusy || collector.readCount > largeBurst || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
+	case isBusy || collector.readCount > largeBurst && (previous == nil || previous.countRefusals() > 0) || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
 		return 1
 	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
 		// The entries are not the cause.
@@ -350,7 +353,7 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	case c.target != nil && c.target.Route.HasRelayedMonitors():
 		// Each entry costs the relays about as much as the round.
 		return 2
-	case leadsItself || collector.readCount > smallBurst || collector.isCongested() || collector.env.GetProcessorUtilization() > highUtilization:
+	case leadsItself || collector.readCount > smallBurst || collector.isCongested():
 		return 2
 	case collector.env.GetProcessorUtilization() > busyUtilization:
 		return 3

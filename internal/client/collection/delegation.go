@@ -174,7 +174,13 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 			timeout = max(timeout, minAckTimeout)
 		}
 		e.ackWait = d.hedger.Add(timeout)
-		d.askEntry(e, d.width == 1 && !d.lacksRoute() && d.mayRequestRecords())
+		// In a login, one datagram asks the first entry for everything.
+		isSupplier := d.width == 1 && !d.lacksRoute() || d.width <= 2 && e == d.entries[0]
+		d.askEntry(e, isSupplier && d.mayRequestRecords())
+		if isSupplier && d.lacksRoute() {
+			e.supplyCount, e.supplyWait = 1, d.hedger.Add(2*timeout)
+			d.requestRoute(e, nil)
+		}
 	}
 	if firstIndex == 0 || len(d.entries) > firstIndex && !d.isAnswered() {
 		d.askedAt = sentAt
@@ -284,7 +290,7 @@ func (d *delegation) extendAckWaits() {
 func (d *delegation) handleAck(e *entryExchange, ack *message.ReadAck) {
 	// Each acknowledgement can cost the verification of its records.
 	e.ackCount++
-	if e.ackCount > 1+e.supplyCount {
+	if e.ackCount > 2+e.supplyCount {
 		return
 	}
 	if e.ackCount == 1 {
@@ -434,6 +440,9 @@ func (d *delegation) measureAckDelay() {
 		}
 	}
 	switch {
+	case c.bursts.isPacing():
+		// The only entry of a read may be faulty.
+		c.ackDelay = c.bursts.estimateAckDelay()
 	case d.findFastestReply() != 0:
 		c.ackDelay = (c.ackDelay + 3*delay) / 4
 	case d.width > 1 && !d.resultWait.IsPending():

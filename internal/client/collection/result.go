@@ -101,7 +101,8 @@ func (d *delegation) isDisclosed() bool {
 // disclose gives the secret of the challenge to the entries that have delivered invalid votes. The reader then accepts no further vote.
 func (d *delegation) disclose() {
 	for _, e := range d.entries {
-		if e.hasInvalidVotes && !e.isDisclosed {
+		// A burst leaves that to other readers.
+		if e.hasInvalidVotes && !e.isDisclosed && !d.collector.bursts.isPacing() {
 			e.isDisclosed = true
 			d.collector.transport.Send(e.Contact, &message.Disclosure{ID: d.request.ComputeID(), Secret: d.reader.Disclose()})
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/tracing"
@@ -37,13 +38,13 @@ func (d *delegation) requestSupplies() {
 }
 
 func (d *delegation) isSupplyPending() bool {
-	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.supplyWait.IsPending() })
+	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.supplyWait.IsPending() && e.isWorking() })
 }
 
 func (d *delegation) requestSupply(e *entryExchange) {
 	e.supplyCount, e.supplyWait = e.supplyCount+1, d.hedger.Add(d.estimateReplyTime(e))
 	if d.needsRoute(e) {
-		d.requestRoute(e)
+		d.requestRoute(e, new(e.ref))
 	}
 	if d.needsRecords(e) {
 		d.askEntry(e, true)
@@ -83,10 +84,10 @@ func (d *delegation) needsRecords(e *entryExchange) bool {
 	return true
 }
 
-func (d *delegation) requestRoute(e *entryExchange) {
+func (d *delegation) requestRoute(e *entryExchange, exact *ring.Ref) {
 	d.calls[0].Trace.Emit(tracing.Route, e.ID, "request the configuration")
 	wait := e.supplyWait
-	d.collector.router.Fetch(e.Contact, d.request.Keys[0], new(e.ref), func(found *routing.Route, _ error) {
+	d.collector.router.Fetch(e.Contact, d.request.Keys[0], exact, func(found *routing.Route, _ error) {
 		if found == nil || !d.needsRecords(e) {
 			wait.End()
 		}

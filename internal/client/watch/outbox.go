@@ -151,7 +151,7 @@ func (s *Set) sendRenewals(b *batch) {
 	}
 	request := &message.Subscribe{States: states, Serial: s.allocateSerial(), LeaseSeconds: uint16((duration + leaseMargin) / time.Second), Relays: s.relays.list()}
 	s.outbox.callCount++
-	rpc.Call(s.transport, b.member, request, rpc.CallOptions{Timeout: 2 * callTimeout}, func(reply *message.SubscribeReply, err error) {
+	rpc.Call(s.transport, b.member, request, rpc.CallOptions{Timeout: 2 * callTimeout, PostponesRetry: s.isSilent}, func(reply *message.SubscribeReply, err error) {
 		s.outbox.callCount--
 		if err == nil {
 			s.noteAnswer()

@@ -23,7 +23,10 @@ const (
 	pageRequestSpacing = 1500 * time.Millisecond
 	// After maxQuickRequests for a page that does not settle, their interval doubles.
 	maxQuickRequests = 6
-	pageTimeout      = 4 * time.Second
+	// A page that settles after minTakeoverCount other replies may have been replaced by colluders, so it needs a further source.
+	// From then on its sources come from minSourceGroups.
+	minTakeoverCount, minSourceGroups = 3, 4
+	pageTimeout                       = 4 * time.Second
 	// A client builds a directory after minClientLookups, and keeps it fresh until it has been idle for maxClientIdleTime.
 	minClientLookups  = 64
 	maxClientIdleTime = 30 * time.Minute
@@ -125,14 +128,14 @@ func (s *pageSet) advance() {
 	r.env.After(delay, s.advance)
 }
 
-// listPages keeps the pages of the local positions, except those whose proven routes the process keeps.
+// listPages keeps the pages of the local positions, except those of which the process keeps all proven routes.
 func (s *pageSet) listPages() {
 	r, previous := s.router, s.pages
 	s.pages, s.listedAt = nil, r.env.Now()
 	layout, isListed := r.estimateLayout(), map[keyspace.Prefix]bool{}
 	heldPages, _ := r.listHeldPages()
 	for _, held := range heldPages {
-		isListed[held] = true
+		isListed[held] = len(r.listMissingRanges(held)) == 0
 	}
 	for _, position := range r.listPositions() {
 		for _, prefix := range layout.ListPages(position) {
@@ -153,8 +156,11 @@ func (s *pageSet) listPages() {
 // the routes from before a failure, because a colluder can supply a retired one, in which only other colluders still answer.
 func (s *pageSet) refresh(p *page, maySearch bool) {
 	r := s.router
-	switch source, isFound := r.chooseMonitor(p.Prefix, max(r.env.Now()-RouteRefreshInterval, p.failedAt), p.sources); {
-	case isFound:
+	since := max(r.env.Now()-RouteRefreshInterval, p.failedAt)
+	// One group may have far more colluders than the page.
+	needsOtherGroup := maySearch && p.unsettledCount >= minTakeoverCount && len(r.table.listConfirmed(p.Prefix, since)) < minSourceGroups
+	switch source, isFound := r.chooseMonitor(p.Prefix, since, p.sources); {
+	case isFound && !needsOtherGroup:
 		s.requestPage(p, source)
 	case maySearch:
 		r.searchAnyRoute(p.Prefix, func() { s.refresh(p, false) })
@@ -200,6 +206,9 @@ func (s *pageSet) requestPage(p *page, source ring.Contact) {
 func (s *pageSet) finishRefresh(p *page, isSettled bool) {
 	e, delay := s.router.env, PageRefreshInterval
 	if isSettled {
+		if p.unsettledCount >= minTakeoverCount {
+			delay = pageRequestSpacing
+		}
 		p.unsettledCount = 0
 	} else {
 		p.unsettledCount++

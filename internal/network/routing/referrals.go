@@ -89,8 +89,8 @@ func (q *referralQueue) sendBatch(b *referralBatch, isPadded bool) {
 		m.Distances = r.ranker.Distances
 	}
 	// Without cached routes there may be no other first peer, so a single request is retransmitted.
-	isNamed := b.to.index > 0
-	options := rpc.CallOptions{Timeout: routeTimeout, Once: isNamed || !isPadded || len(r.table.routes) > 0, IsNamedByRequester: isNamed, SharesDatagram: !isPadded}
+	isFirstChoice := b.to.index == 0 && isPadded
+	options := rpc.CallOptions{Timeout: routeTimeout, Once: !isFirstChoice || len(r.table.routes) > 0, IsNamedByRequester: !isFirstChoice, SharesDatagram: !isPadded}
 	if isPadded {
 		options.ReplySize = len(m.Targets) * int(m.EntryCount) * entrySize
 	}

@@ -218,6 +218,8 @@ func (r *Router) Fetch(from ring.Contact, key keyspace.Key, exact *ring.Ref, onD
 	startedAt, options := r.env.Now(), r.buildFetchOptions()
 	// The lookups of a peer use that key, so the receiver has verified the address only for it.
 	options.SharesDatagram, options.UsesEphemeralKey = exact == nil && r.FindRoute(key) == nil, r.options.IsPeer
+	// Its reply waits for a challenge, which is no sign of load.
+	options.IsNamedByRequester = options.SharesDatagram
 	r.requestRoute(from, key, exact, options, func(found *Route, err error) {
 		if err == nil && r.env.Now()-startedAt <= timelyReplyTime {
 			// The network works, so searches may go on.

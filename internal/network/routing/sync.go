@@ -83,6 +83,15 @@ func (r *Router) confirmOwnRoutes() {
 	}
 }
 
+// listMissingRanges returns the parts of page without a confirmed route.
+func (r *Router) listMissingRanges(page keyspace.Prefix) []keyspace.Prefix {
+	var confirmed []keyspace.Prefix
+	for _, route := range r.table.listConfirmed(page, r.env.Now()-RouteRefreshInterval) {
+		confirmed = append(confirmed, route.Config.Prefix)
+	}
+	return slices.DeleteFunc(keyspace.Partition(page, confirmed), func(part keyspace.Prefix) bool { return part.IsCoveredBy(confirmed) })
+}
+
 func (s *routeSync) scheduleRound(delay time.Duration) {
 	s.cancelRound.Stop()
 	s.cancelRound = s.router.env.After(env.AddJitter(s.router.env, delay), s.runRound)
@@ -101,21 +110,22 @@ func (s *routeSync) runRound() {
 	case len(pages) > 0 && !isMonitor:
 		interval = followerSyncInterval
 	}
-	var confirmed, missing []keyspace.Prefix
+	var missing []keyspace.Prefix
+	routeCount := 0
 	for _, page := range pages {
 		for _, route := range r.table.listConfirmed(page, since) {
-			route.usedAt, confirmed = r.env.Now(), append(confirmed, route.Config.Prefix)
+			route.usedAt, routeCount = r.env.Now(), routeCount+1
 		}
-		missing = append(missing, slices.DeleteFunc(keyspace.Partition(page, confirmed), func(part keyspace.Prefix) bool { return part.IsCoveredBy(confirmed) })...)
+		missing = append(missing, r.listMissingRanges(page)...)
 		if source, isFound := s.chooseSource(page, since); isFound && r.hasBudget(false, true) {
 			s.pullRoutes(page, source)
 		}
 	}
 	s.idleCount++
-	if len(confirmed) > s.routeCount || len(missing) == 0 {
+	if routeCount > s.routeCount || len(missing) == 0 {
 		s.idleCount = 0
 	}
-	s.routeCount = len(confirmed)
+	s.routeCount = routeCount
 	if len(missing) == 0 {
 		s.scheduleRound(interval)
 		return

@@ -109,9 +109,6 @@ func (v *Replica) shedHotRead(request *rpc.Request, key keyspace.Key, isFallback
 	return true
 }
 
-// CountRead does nothing: only the reads that arrive at an entry make a key hot.
-func (*Replica) CountRead(keyspace.Key) {}
-
 // ShedSharedRead reports whether to leave m unserved, and then points its sender to the aggregators. Those answer
 // neither several keys nor questions about the clock.
 func (v *Replica) ShedSharedRead(request *rpc.Request, m *message.SharedRead) bool {

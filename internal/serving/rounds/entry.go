@@ -71,6 +71,10 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
 	}
 	if m.NeedsValues {
+		if !request.Verified && request.Address.IsValid() && ack.HasNewer {
+			// The records wait for a challenge.
+			request.Reply(new(*ack))
+		}
 		ack.Records = s.loadRecords(m)
 	}
 	request.Reply(ack)

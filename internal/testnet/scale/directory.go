@@ -90,6 +90,10 @@ func (p *peer) replayRow(g *history, distances directory.Distances) directory.Pa
 			default:
 				isSettled = applyReply(age, 0) || !isDisputed && isConfirmed()
 			}
+			if isSettled && isDisputed && count >= 3 {
+				// A page that may have been replaced needs a further source.
+				isSettled, isDisputed = false, false
+			}
 		}
 	}
 	return page
