@@ -32,7 +32,7 @@ const (
 // PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the address for
 // [Client.GetLargeValue]. It sends nothing if source is longer, and is safe to repeat: with the same
 // expiry, it then uploads only the blobs that the members lack. Without a deadline in ctx, each blob has the default
-// timeout. onProgress may be nil, and runs on the caller's goroutine.
+// timeout, and gets it again while others succeed. onProgress may be nil, and runs on the caller's goroutine.
 func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, onProgress func(storedSize, totalSize int), options ...WriteOption) (BlobAddress, error) {
 	value, err := io.ReadAll(io.LimitReader(source, MaxLargeValueSize+1))
 	if len(value) > MaxLargeValueSize {
@@ -42,10 +42,14 @@ func (c *Client) PutLargeValue(ctx context.Context, key *Key, source io.Reader, 
 	if err == nil {
 		sharedExpiry, err = c.resolveExpiry(ctx, options)
 	}
+	put := func(ctx context.Context, chunk []byte) error {
+		_, err := c.PutBlob(ctx, key, chunk, sharedExpiry)
+		return err
+	}
 	level := value
 	for err == nil && len(level) > maxRootBodySize {
 		isLeafLevel := len(level) == len(value)
-		level, err = c.putChunks(ctx, key, level, sharedExpiry, func(storedSize int) {
+		level, err = putChunks(ctx, level, put, func(storedSize int) {
 			if isLeafLevel && onProgress != nil {
 				onProgress(storedSize, len(value))
 			}
@@ -73,32 +77,41 @@ func (c *Client) resolveExpiry(ctx context.Context, options []WriteOption) (Writ
 	return func(o *writeOptions) { *o = chosen }, err
 }
 
-// chunkResult is the outcome of one put of putChunks.
+// chunkResult is the outcome of one put of putChunks, at whose start previousCount chunks were saved.
 type chunkResult struct {
-	index    int
-	duration time.Duration
-	err      error
+	chunk         []byte
+	previousCount int
+	duration      time.Duration
+	err           error
 }
 
-// putChunks saves level as blobs, and returns their concatenated hashes.
-func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedExpiry WriteOption, onStored func(storedSize int)) (hashes []byte, err error) {
+// putChunks saves level as blobs with put, and returns their concatenated hashes. It repeats a put that is unavailable
+// if another one has succeeded meanwhile.
+func putChunks(ctx context.Context, level []byte, put func(context.Context, []byte) error, onStored func(storedSize int)) (hashes []byte, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	chunks := slices.Collect(slices.Chunk(level, MaxValueSize))
-	results := make(chan chunkResult, len(chunks))
-	window, startedCount, storedSize := minChunkWindow, 0, 0
-	for savedCount := range chunks {
-		for ; startedCount < min(savedCount+window, len(chunks)); startedCount++ {
-			index, startedAt := startedCount, time.Now()
-			write := c.StartPutBlob(ctx, key, chunks[index], sharedExpiry)
+	waiting := slices.Collect(slices.Chunk(level, MaxValueSize))
+	for _, chunk := range waiting {
+		hash := sha256.Sum256(chunk)
+		hashes = append(hashes, hash[:]...)
+	}
+	results := make(chan chunkResult, maxChunkWindow)
+	window, runningCount, savedCount := minChunkWindow, 0, 0
+	for storedSize := 0; storedSize < len(level); {
+		for ; runningCount < window && len(waiting) > 0; waiting = waiting[1:] {
+			runningCount++
+			chunk, previousCount, startedAt := waiting[0], savedCount, time.Now()
 			go func() {
-				_, err := write.Saved()
-				results <- chunkResult{index, time.Since(startedAt), err}
+				err := put(ctx, chunk)
+				results <- chunkResult{chunk, previousCount, time.Since(startedAt), err}
 			}()
-			hash := sha256.Sum256(chunks[index])
-			hashes = append(hashes, hash[:]...)
 		}
 		result := <-results
+		runningCount--
+		if errors.Is(result.err, ErrUnavailable) && savedCount > result.previousCount && ctx.Err() == nil {
+			waiting, window = append(waiting, result.chunk), minChunkWindow
+			continue
+		}
 		if result.err != nil {
 			return nil, result.err
 		}
@@ -107,7 +120,8 @@ func (c *Client) putChunks(ctx context.Context, key *Key, level []byte, sharedEx
 		} else {
 			window = max(window-2, minChunkWindow)
 		}
-		storedSize += len(chunks[result.index])
+		savedCount++
+		storedSize += len(result.chunk)
 		onStored(storedSize)
 	}
 	return hashes, nil

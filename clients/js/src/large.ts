@@ -1,5 +1,5 @@
 // A large value is a hash tree of blobs. docs/records.md gives the format.
-import { PollenError } from "./error.js";
+import { PollenError, hasCode } from "./error.js";
 import { MAX_VALUE_SIZE, computeHash } from "./record.js";
 
 export const MAX_LARGE_VALUE_SIZE = 1 << 20;
@@ -38,21 +38,32 @@ export async function writeTree(value: Buffer, putBlob: BlobWriter): Promise<str
   return computeHash(root);
 }
 
+/** Repeats a write that is unavailable if another one has succeeded meanwhile. */
 async function writeChunks(chunks: Buffer[], putBlob: BlobWriter): Promise<void> {
-  const running = new Set<Promise<void>>();
-  let window = MIN_WRITE_WINDOW;
-  for (const chunk of chunks) {
-    while (running.size >= window) await Promise.race(running);
-    const startMs = performance.now();
-    const write = putBlob(chunk).then(() => {
-      const change = performance.now() - startMs < SLOW_CHUNK_MS ? 2 : -2;
-      window = Math.min(Math.max(window + change, MIN_WRITE_WINDOW), MAX_WRITE_WINDOW);
-      running.delete(write);
-    });
-    write.catch(() => {}); // A failed write stays in running, and fails the next wait.
-    running.add(write);
+  const [waiting, running] = [[...chunks], new Set<Promise<void>>()];
+  let [window, savedCount] = [MIN_WRITE_WINDOW, 0];
+  const writeChunk = async (chunk: Buffer) => {
+    const [startMs, previousCount] = [performance.now(), savedCount];
+    try {
+      await putBlob(chunk);
+    } catch (error) {
+      if (!hasCode(error, "unavailable") || savedCount === previousCount) throw error;
+      waiting.push(chunk);
+      window = MIN_WRITE_WINDOW;
+      return;
+    }
+    savedCount++;
+    const change = performance.now() - startMs < SLOW_CHUNK_MS ? 2 : -2;
+    window = Math.min(Math.max(window + change, MIN_WRITE_WINDOW), MAX_WRITE_WINDOW);
+  };
+  while (waiting.length + running.size > 0) {
+    for (const chunk of waiting.splice(0, Math.max(window - running.size, 0))) {
+      // A failed write stays in running, and fails the next wait.
+      const write: Promise<void> = writeChunk(chunk).then(() => void running.delete(write));
+      running.add(write);
+    }
+    await Promise.race(running);
   }
-  await Promise.all(running);
 }
 
 /** Yields the chunks of the value under rootHash, in order. */
