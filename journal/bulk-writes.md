@@ -39,3 +39,16 @@ now give no sample, and the rate goes from 186 to 168.
 Two later changes were not measured in that run. Promises of a batch go to 48 members instead of 64, and the key of a proof takes 40 µs instead of 62.
 
 Not built: 64 promises in one query would save about 4% of the datagrams, and verifying a record by the key of its promise about 5% of the time (estimates). The second needs a verification equation of our own.
+
+## The same calls through each interface
+
+`scripts/measure-apis` now times inboxes, accounts and large values ([figures](../reports/api-latency.md#inboxes-accounts-and-large-values)). Real processes on tmpfs, three calls each.
+
+| Gap | Cause | Change | Before; after |
+|---|---|---|---|
+| Listing 10 names of an account | It read each name again, each with the control record. That probably made the control key hot, and its aggregator holds reads | The listing's own records answer, unless one expires or the client knows a newer version | 312; 16 ms |
+| Put of 1 MiB in JavaScript | Two blobs at a time, and a retry sent all of them | The peer saves the value. With its own key, the client has the window of Go | 20.2; 15.5 s, the second with its own key |
+| Concurrent puts of 1 MiB into one group of 8 | The timeout of one blob failed the value | A blob is repeated while others succeed | With six writers and a reader, all five that have a timeout for each blob failed at least once. With six such writers, 1 call of 18 failed. The machine was busier in the first run |
+| A batch of the command | One fixed timeout, and addresses only as arguments | The timeout of Go, and `--batch FILE` | 10,000 reads take 5.3 s on 4 peers |
+
+**Open.** A batch of names in one account still reads the control record for each. Once, among 64 peers on three cores, a put in an account got no vote for 10 s while 16 ran at a time; the next run saved 1,000, and it is not traced.
