@@ -1,6 +1,7 @@
 package inbox_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -111,7 +112,7 @@ func TestAcknowledgementsOfAFloodAreLimited(t *testing.T) {
 	slowtest.Skip(t)
 	f := startFixture(t, 4, testLimits)
 	flood := f.storeEntries(f.members, f.signEntries(nil, 3, 0, 5000))
-	ids := append(flood[:4100], f.appendWithTicket("contact"))
+	ids := slices.Concat(flood[:4100], []record.ItemID{f.appendWithTicket("contact")})
 	err := static.Await(f.Cluster, func(onDone func(error)) { f.owner.Acknowledge(f.Owner, inboxName, ids, 5*time.Minute, onDone) })
 	require.ErrorIs(t, err, lookup.ErrQuota)
 	entries, _ := f.tryList(f.addClient())
