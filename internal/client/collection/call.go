@@ -230,7 +230,8 @@ func (c *Call) Advance() {
 	if c.operation.Evaluate() || c.IsDone() {
 		return
 	}
-	if c.reviewTarget(); c.IsDone() {
+	c.checkTarget()
+	if c.IsDone() {
 		return
 	}
 	refusalCount := 0

@@ -50,18 +50,18 @@ func (c *Call) dispatch(useful ring.Slots) {
 		t.window, t.isProbing = min(t.window, roundProbeCount), true
 		c.noteFailure()
 	}
-	askable := unanswered &^ pending &^ t.hedged
+	queryable := unanswered &^ pending &^ t.hedged
 	if t.isProbing {
-		askable &^= t.named
+		queryable &^= t.named
 	}
-	if c.state != callDispatching || askable == 0 || t.window <= 0 || !isShort && (c.round == 0 || pending != 0) {
+	if c.state != callDispatching || queryable == 0 || t.window <= 0 || !isShort && (c.round == 0 || pending != 0) {
 		return
 	}
-	chosen, count := ring.Slots(0), min(askable.Count(), t.window)
+	chosen, count := ring.Slots(0), min(queryable.Count(), t.window)
 	if len(c.exchanges) == 0 && !c.policy.isBroadcast {
 		count = min(count, countFirstMembers(t.Config()))
 	}
-	for _, slot := range c.collector.ranker.Rank(t.Config(), askable, func(slot int) time.Duration {
+	for _, slot := range c.collector.ranker.Rank(t.Config(), queryable, func(slot int) time.Duration {
 		if !t.Route.Frontends.Has(slot) {
 			return t.computeReusePenalty(slot) + rpc.AssumedRTT
 		}
@@ -74,7 +74,7 @@ func (c *Call) dispatch(useful ring.Slots) {
 		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far in round %d", t.Voted().Count(), c.round)
 	}
 	c.Trace.Emit(tracing.Query, identity.ID{}, "ask %d members", chosen.Count())
-	c.askMembers(chosen, useful)
+	c.queryMembers(chosen, useful)
 }
 
 // countFirstMembers returns the number of members that a read names at first: a quorum and some spares.
@@ -89,8 +89,8 @@ func (t *Tally) computeReusePenalty(slot int) time.Duration {
 	return time.Duration(t.askCounts[slot]) * fanout.Penalty
 }
 
-// askMembers sends the query to each of chosen, directly, or for a write through one forwarder.
-func (c *Call) askMembers(chosen, useful ring.Slots) {
+// queryMembers sends the query to each of chosen, directly, or for a write through one forwarder.
+func (c *Call) queryMembers(chosen, useful ring.Slots) {
 	t, fanoutSize := c.target, ForwarderFanout
 	indirect := chosen &^ t.Route.Frontends
 	if !c.policy.isBroadcast {
@@ -118,7 +118,7 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 	forwardedCount := 0
 	for slot := range chosen.All() {
 		if !indirect.Has(slot) || len(forwarders) == 0 {
-			c.askSlot(slot, assignment{needsValue: len(c.exchanges) == 0 && !c.postponesValue()})
+			c.querySlot(slot, assignment{needsValue: len(c.exchanges) == 0 && !c.postponesValue()})
 			continue
 		}
 		a := &assignments[forwardedCount%len(forwarders)]
@@ -127,7 +127,7 @@ func (c *Call) askMembers(chosen, useful ring.Slots) {
 		forwardedCount++
 	}
 	for index, slot := range forwarders {
-		c.askSlot(slot, assignments[index])
+		c.querySlot(slot, assignments[index])
 	}
 }
 
@@ -141,8 +141,8 @@ func (c *Call) rankForwarders(monitors ring.Slots, computePenalty func(slot int)
 	})
 }
 
-// askSlot sends a query with the level of the call to a member of the target.
-func (c *Call) askSlot(slot int, a assignment) {
+// querySlot sends a query with the level of the call to a member of the target.
+func (c *Call) querySlot(slot int, a assignment) {
 	a.level = c.getLevel()
 	c.target.askCounts[slot]++
 	c.send(c.target.Route.Contact(slot), a)

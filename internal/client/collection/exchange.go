@@ -127,7 +127,8 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		x.addBatch(reply)
 	case *message.KeyHot:
 		// The request stays pending, which gives the aggregators a head start over the next forwarder.
-		if x.isRefused = !x.hasVoted; c.OnHint != nil && !c.IsDone() {
+		x.isRefused = !x.hasVoted
+		if c.OnHint != nil && !c.IsDone() {
 			c.OnHint(x.receiver, reply, false)
 		}
 	case *message.Busy:
@@ -139,7 +140,8 @@ func (x *exchange) handleReply(reply message.Message, err error) {
 		}
 		x.isClosed = true
 	}
-	if x.isClosed = x.isClosed || x.hasVoted && (x.forward == x.reported || c.IsDone()); x.isClosed {
+	x.isClosed = x.isClosed || x.hasVoted && (x.forward == x.reported || c.IsDone())
+	if x.isClosed {
 		x.cancel()
 		x.request.End()
 		x.rateForwarder()
@@ -202,7 +204,8 @@ func (x *exchange) addBatch(batch *message.VoteBatch) {
 			}
 		}
 	}
-	if x.verifyVotes(); 2*(x.provenCount+len(x.unverified)) < x.reported.Count()-roundProbeCount {
+	x.verifyVotes()
+	if 2*(x.provenCount+len(x.unverified)) < x.reported.Count()-roundProbeCount {
 		// Faulty members alone would hardly forge most votes.
 		x.request.End()
 	}
@@ -227,7 +230,8 @@ func (x *exchange) verifyVotes() {
 				continue
 			}
 			if voter := holder.Config().Members[forwarded.slot].ID; voter != x.receiver.ID && c.isAuthentic(voter, forwarded) {
-				if x.noteProvenVote(vote); !x.countVote(voter, vote) {
+				x.noteProvenVote(vote)
+				if !x.countVote(voter, vote) {
 					c.locator.addUnresolved(holder.Config().Contact(forwarded.slot), vote)
 				}
 				return true

@@ -152,7 +152,7 @@ func (c *Call) lead(useful ring.Slots) {
 	t.askCounts[leader]++
 	c.send(t.Route.Contact(leader), a)
 	for slot := range probes.All() {
-		c.askSlot(slot, assignment{})
+		c.querySlot(slot, assignment{})
 	}
 }
 

@@ -1,13 +1,13 @@
 package collection
 
-// AskRemaining asks all members of t that have not answered, once. It serves an operation that needs
+// QueryRemaining queries all members of t that have not answered, once. It serves an operation that needs
 // more votes than a quorum, and that suspends c from then on.
-func (c *Call) AskRemaining(t *Tally) {
+func (c *Call) QueryRemaining(t *Tally) {
 	c.endBackoff()
 	c.setTarget(t)
 	switch {
 	case !c.policy.isDelegated:
-		c.askMembers(t.listUnanswered(), t.Voted())
+		c.queryMembers(t.listUnanswered(), t.Voted())
 	case !c.delegate.isQueued && t.listUnanswered() != 0:
 		c.collector.enqueueRead(c)
 	}

@@ -102,9 +102,9 @@ func (c *Call) StartRound(minWindow int) {
 	}))
 }
 
-// reviewTarget moves to a newer configuration that has as many votes, and to an older one only
+// checkTarget moves to a newer configuration that has as many votes, and to an older one only
 // if the target cannot answer. So faulty members cannot steer the call backwards.
-func (c *Call) reviewTarget() {
+func (c *Call) checkTarget() {
 	for _, t := range c.tallies {
 		current := c.target
 		isNewer := t.Config().Compare(current.Config().Ref) > 0
@@ -125,7 +125,8 @@ func (c *Call) setTarget(next *Tally) {
 	}
 	c.target = next
 	c.Trace.Emit(tracing.Route, identity.ID{}, "use configuration %s of %d members", next.Config().Ref, next.Config().Size())
-	if c.operation.AcceptRoute(next.Route); c.IsDone() || next.wasTarget {
+	c.operation.AcceptRoute(next.Route)
+	if c.IsDone() || next.wasTarget {
 		return
 	}
 	next.wasTarget, c.locator.targetFetchCount = true, 0

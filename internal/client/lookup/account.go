@@ -55,7 +55,9 @@ func checkSigner(found, control GetResult) GetResult {
 // ResolveListed returns what Get would for r, a record in the listing of an account, or nil if only Get can tell.
 func (c *Client) ResolveListed(listing *quorum.Listing, r *record.Record) *GetResult {
 	control := listing.GetControl().Record
-	isOutdated := func(listed *record.Record) bool { return c.cache.getMinVersion(listed.Key()).Compare(listed.Version()) > 0 }
+	isOutdated := func(listed *record.Record) bool {
+		return c.cache.getMinVersion(listed.Key()).Compare(listed.Version()) > 0
+	}
 	if listing.IsPartial || r.ExpiresAt != 0 || !r.IsValidInEra(listing.Era) || isOutdated(r) || isOutdated(control) {
 		return nil
 	}
@@ -137,12 +139,12 @@ func (c *Client) WatchAddress(owner identity.ID, name string, hasEnded func() bo
 
 // checkProgress starts one read at a time, so that a stream of versions cannot keep it from ending.
 func (w *accountWatch) checkProgress() {
-	reviewed := w.latest
+	checked := w.latest
 	switch {
-	case reviewed.Err != nil:
+	case checked.Err != nil:
 		w.cancelRead.Stop()
 		w.cancelRead = nil
-		w.deliver(*reviewed)
+		w.deliver(*checked)
 	case w.cancelRead == nil:
 		w.cancelRead = w.client.Get(record.MaskItem(w.key), GetOptions{}, func(control GetResult) {
 			w.cancelRead = nil
@@ -151,10 +153,10 @@ func (w *accountWatch) checkProgress() {
 					w.cancelRead = nil
 					w.checkProgress()
 				})
-			} else if w.latest != reviewed {
+			} else if w.latest != checked {
 				w.checkProgress()
 			}
-			w.deliver(checkSigner(*reviewed, control))
+			w.deliver(checkSigner(*checked, control))
 		})
 	}
 }
@@ -182,7 +184,7 @@ func (q *putQueue) startInAccount() {
 			q.running.start()
 			return
 		}
-		q.reviewed = q.running
+		q.checked = q.running
 		q.finishWrite(err)
 	})
 }
@@ -226,10 +228,10 @@ func (q *putQueue) certify(control *record.Record) error {
 func (q *putQueue) handleOutdatedCertificate(err error) bool {
 	w := q.running
 	isRefusal := errors.Is(err, ErrSuperseded) || errors.Is(err, record.ErrInvalid)
-	if !w.last.isInAccount() || !isRefusal || q.reviewed == w {
+	if !w.last.isInAccount() || !isRefusal || q.checked == w {
 		return false
 	}
-	q.reviewed = w
+	q.checked = w
 	w.stop(false)
 	q.readControl(func(control *record.Record) {
 		switch {

@@ -22,9 +22,9 @@ import (
 const (
 	// A write that yields waits for one to 1 + maxBackoffFactor times the duration of a round.
 	firstBackoffFactor, maxBackoffFactor = 2, 8
-	// A conditional write stops yielding after maxYieldCount unconditional writes, or fences that change no record. Other
+	// A conditional write stops deferring to others after maxDeferralCount unconditional writes, or fences that change no record. Other
 	// devices could starve it with the former, and one faulty member by replaying each fence that the others have refused.
-	maxYieldCount = 3
+	maxDeferralCount = 3
 	// It then steps firstForcedStep, a second of clock, ahead of them, and twice as far after each failure.
 	firstForcedStep, maxForcedStep = 1 << 18, 1 << 24
 )
@@ -33,9 +33,9 @@ const (
 type conflictState struct {
 	// highest and base are the versions that the previous attempt has found.
 	highest, base record.Version
-	// retryCount counts the failed attempts, and yieldCount those that maxYieldCount limits.
-	retryCount, yieldCount int
-	startedAt              time.Duration
+	// retryCount counts the failed attempts, and deferralCount those that maxDeferralCount limits.
+	retryCount, deferralCount int
+	startedAt                 time.Duration
 	// The write waits for the first reservation that it finds, which has reservedSequence, until reservedUntil.
 	reservedSequence uint64
 	reservedUntil    time.Duration
@@ -56,7 +56,7 @@ func (w *keyWrite) readBase() {
 		} else if pendingCount == 0 && isFinal {
 			w.sendFinal()
 		} else if pendingCount == 0 {
-			w.reviewBase(base, highest)
+			w.checkBase(base, highest)
 		}
 	}
 	w.conflicts.startedAt = c.env.Now()
@@ -77,8 +77,8 @@ func (w *keyWrite) readBase() {
 	}
 }
 
-// reviewBase prepares the fence, unless another write is running. highest is nil for an unused name.
-func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
+// checkBase prepares the fence, unless another write is running. highest is nil for an unused name.
+func (w *keyWrite) checkBase(base GetResult, highest *record.Record) {
 	state, baseVersion := &w.conflicts, getVersion(base.Record)
 	if getVersion(highest).Compare(baseVersion) < 0 {
 		highest = base.Record
@@ -88,19 +88,19 @@ func (w *keyWrite) reviewBase(base GetResult, highest *record.Record) {
 	areFencesSucceeding := highest != nil && highest.Role == record.RoleFence && baseVersion != state.base
 	state.highest, state.base, w.highestSequence = seen, baseVersion, seen.Sequence
 	if isNew && !areFencesSucceeding && state.retryCount > 0 {
-		state.yieldCount++
+		state.deferralCount++
 	}
-	yields, extraStep := areFencesSucceeding || state.yieldCount < maxYieldCount, uint64(0)
-	if !yields {
-		extraStep = min(uint64(firstForcedStep)<<min(state.yieldCount-maxYieldCount, 8), maxForcedStep)
+	defers, extraStep := areFencesSucceeding || state.deferralCount < maxDeferralCount, uint64(0)
+	if !defers {
+		extraStep = min(uint64(firstForcedStep)<<min(state.deferralCount-maxDeferralCount, 8), maxForcedStep)
 	}
 	switch {
 	case w.last.owner == nil && w.isOutranked(base.Record, highest):
 		w.queue.finishWrite(newSupersededError(&w.last.draft, highest))
-	case w.awaitsReservation(baseVersion, highest) || yields && isNew && seen != baseVersion:
+	case w.awaitsReservation(baseVersion, highest) || defers && isNew && seen != baseVersion:
 		w.backOff()
 	case w.sign(extraStep):
-		terms := message.WriteTerms{Yields: yields, Seen: seen, Base: baseVersion, NeedsTime: !yields}
+		terms := message.WriteTerms{Yields: defers, Seen: seen, Base: baseVersion, NeedsTime: !defers}
 		w.fence = w.newPrepare(record.RoleFence, terms, w.handleFence)
 		w.startRound(w.fence)
 	}

@@ -94,7 +94,7 @@ func (x *clockQuery) Evaluate() (isSuspended bool) {
 		x.isAwaitingLateVotes = true
 		timeout := ratelimit.ComputeBackoff(lateVoteTimeout, maxLateVoteTimeout, x.attempt)
 		x.call.AddCleanup(overload.StartTimer(x.client.env, x.client.transport, timeout, overload.Reply, func() { x.finish(tallies[index]) }))
-		x.call.AskRemaining(tallies[index])
+		x.call.QueryRemaining(tallies[index])
 	}
 	return x.isAwaitingLateVotes
 }

@@ -35,7 +35,7 @@ type putQueue struct {
 	// generation is that of the certificate of running, or zero outside an account. reviewed is the latest write that
 	// has read the control record after a refusal.
 	generation uint64
-	reviewed   *keyWrite
+	checked    *keyWrite
 }
 
 // Put signs draft with the next sequence number of its key, and saves it. onDone receives the saved record, which a

@@ -79,7 +79,7 @@ func TestUpdatesOfNearDevicesStarveNoDistantOne(t *testing.T) {
 func TestUnusedReservationDelaysOtherDevicesOnce(t *testing.T) {
 	c := static.New(t)
 	proof := c.StartGroup("*", 1, c.AddMembers(4))
-	loser, other := c.AddReader(proof), c.AddReader(proof)
+	superseded, other := c.AddReader(proof), c.AddReader(proof)
 	var base *record.Record
 	measureUpdate := func() time.Duration {
 		startedAt := c.Now()
@@ -91,7 +91,7 @@ func TestUnusedReservationDelaysOtherDevicesOnce(t *testing.T) {
 	for range 2 {
 		require.Less(t, measureUpdate(), time.Second)
 		c.RunFor(time.Second)
-		outcome := runPut(c, loser, record.Record{Name: "counter"}, requireVersion(nil))
+		outcome := runPut(c, superseded, record.Record{Name: "counter"}, requireVersion(nil))
 		require.Equal(t, errChanged, outcome.err)
 		require.Empty(t, outcome.attempts)
 	}

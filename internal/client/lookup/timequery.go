@@ -112,7 +112,7 @@ func (p *timeQueryPool) startQueries() {
 	})
 	if recentCount < maxRunningTimeQueries {
 		isUnserved := func(w *timeWaiter) bool {
-			return w.onDone != nil && (w.serial > servedSerial || now-w.arrivedAt >= timeQueryStall) && !p.isAskingGroupOf(w)
+			return w.onDone != nil && (w.serial > servedSerial || now-w.arrivedAt >= timeQueryStall) && !p.isQueryingGroupOf(w)
 		}
 		if index := slices.IndexFunc(p.waiters, isUnserved); index >= 0 {
 			p.startQuery(p.waiters[index])
@@ -126,8 +126,8 @@ func (p *timeQueryPool) startQueries() {
 	}
 }
 
-// isAskingGroupOf reports whether a query that serves w runs in the group of its key.
-func (p *timeQueryPool) isAskingGroupOf(w *timeWaiter) bool {
+// isQueryingGroupOf reports whether a query that serves w runs in the group of its key.
+func (p *timeQueryPool) isQueryingGroupOf(w *timeWaiter) bool {
 	route := p.client.router.FindRoute(w.key)
 	return slices.ContainsFunc(p.running, func(q *sharedTimeQuery) bool {
 		return q.lastSerial >= w.serial && (q.initiator == w || route != nil && route.Config.Prefix.Contains(q.initiator.key))

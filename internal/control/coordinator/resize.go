@@ -42,10 +42,10 @@ const (
 
 func (s *Supervisor) checkResizes() {
 	// A review takes tens of milliseconds in a large ring.
-	if env.IsRecent(s.ordersReviewedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderCheck)*maxTickInterval) {
+	if env.IsRecent(s.ordersCheckedAt, s.env.Now(), time.Duration(len(s.groups)/groupsPerOrderCheck)*maxTickInterval) {
 		return
 	}
-	s.ordersReviewedAt = s.env.Now()
+	s.ordersCheckedAt = s.env.Now()
 	openCount, signedCount, hasPreparedMerge := 0, 0, false
 	for _, g := range s.groups {
 		if s.isSigner(g) {

@@ -152,12 +152,12 @@ func TestResetFromAnOutdatedFileDisplacesNothingWhateverItsClock(t *testing.T) {
 			first := c.Reset(nil, wholeRing, 0)
 			c.WriteAll()
 
-			rival := c.SignResetAt(c.WallTime().Add(offset), nil, wholeRing, 0)
-			require.ErrorIs(t, rival.TryPublish(), ring.ErrResetConflict)
-			require.Zero(t, rival.Seal())
+			otherReset := c.SignResetAt(c.WallTime().Add(offset), nil, wholeRing, 0)
+			require.ErrorIs(t, otherReset.TryPublish(), ring.ErrResetConflict)
+			require.Zero(t, otherReset.Seal())
 			c.ServeFor(time.Second)
 
-			union, conflicting := first.Resets.Merge(rival.Resets)
+			union, conflicting := first.Resets.Merge(otherReset.Resets)
 			require.Len(t, conflicting, 2)
 			c.Reset(union, wholeRing, 0)
 			c.RequireAllSaved()

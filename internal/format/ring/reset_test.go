@@ -113,8 +113,8 @@ func TestNoClockMakesOneHistoryOfResetsDisplaceAnother(t *testing.T) {
 		"01*",
 	)
 	s.network.Resets = held
-	for _, rival := range []*ResetList{fastClock, sameSecond} {
-		isChanged, err := s.network.ApplyResets(rival)
+	for _, other := range []*ResetList{fastClock, sameSecond} {
+		isChanged, err := s.network.ApplyResets(other)
 		require.ErrorIs(t, err, ErrResetConflict)
 		require.False(t, isChanged)
 	}

@@ -27,19 +27,19 @@ type delivery struct {
 	// share holds the members to which the receiver, a helper, passes the write. reported holds those whose authentic votes it
 	// has returned, and rejected those with an invalid MAC.
 	share, reported, rejected ring.Slots
-	// sentAt is about when the copy leaves the upload queue. detourTime is what a helper needs for its share, without the commits.
-	sentAt, rtt, detourTime time.Duration
-	retryCount              int
-	hasVoted, hasEnded      bool
-	isRated                 bool
-	cancel                  env.Cancel
+	// sentAt is about when the copy leaves the upload queue. forwardingTime is what a helper needs for its share, without the commits.
+	sentAt, rtt, forwardingTime time.Duration
+	retryCount                  int
+	hasVoted, hasEnded          bool
+	isRated                     bool
+	cancel                      env.Cancel
 }
 
 // getDueTime returns when d is overdue. A helper that has neither voted nor reported is overdue as early as any member.
 func (d *delivery) getDueTime(commitTime time.Duration) time.Duration {
 	dueAt := d.sentAt + rpc.AddTimeoutMargin(d.rtt) + 2*commitTime
 	if d.hasVoted || d.reported != 0 {
-		dueAt += d.detourTime
+		dueAt += d.forwardingTime
 	}
 	return dueAt
 }
@@ -169,7 +169,7 @@ func (c *writeCollector) deliver(slot int, share ring.Slots, queueDelay time.Dur
 			rtts = append(rtts, c.estimateRTT(member))
 		}
 		slices.Sort(rtts)
-		d.detourTime = rpc.AddTimeoutMargin(rtts[len(rtts)/2]) + c.estimateQueueDelay(len(rtts)) + batchDelay
+		d.forwardingTime = rpc.AddTimeoutMargin(rtts[len(rtts)/2]) + c.estimateQueueDelay(len(rtts)) + batchDelay
 		f.ranker.AddBacklog(contact.ID, share.Count())
 	}
 	c.deliveries = append(c.deliveries, d)

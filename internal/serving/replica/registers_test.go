@@ -47,7 +47,7 @@ func TestStandingOfAWriteAmongTheRegistersOfItsName(t *testing.T) {
 	fence := func(r *record.Record) *record.Record { return signer.buildPromise(r, record.RoleFence) }
 	foreignFence, err := own.BuildPromise([32]byte{}, record.RoleFence, 2)
 	require.NoError(t, err)
-	strict, allowsNewer, yields := message.WriteTerms{}, message.WriteTerms{AllowsNewer: true}, message.WriteTerms{Yields: true}
+	strict, allowsNewer, defers := message.WriteTerms{}, message.WriteTerms{AllowsNewer: true}, message.WriteTerms{Yields: true}
 	const latest, accepted, contested = message.StandingLatest, message.StandingAccepted, message.StandingContested
 	for name, test := range map[string]struct {
 		stored, written *record.Record
@@ -69,11 +69,11 @@ func TestStandingOfAWriteAmongTheRegistersOfItsName(t *testing.T) {
 		"put below the fence of a tie":         {fence(own), tie, allowsNewer, contested},
 		"put at its own fence":                 {fence(own), own, allowsNewer, accepted},
 		"fence below a promise":                {promise(newer), fence(own), strict, accepted},
-		"fence again":                          {fence(own), fence(own), yields, accepted},
+		"fence again":                          {fence(own), fence(own), defers, accepted},
 		"fence below a fence":                  {fence(newer), fence(own), strict, contested},
 		"fence of another device":              {foreignFence, fence(own), strict, contested},
 		"fence above a tie":                    {tie, fence(own), strict, contested},
-		"fence that yields to an unseen write": {promise(older), fence(own), yields, contested},
+		"fence that yields to an unseen write": {promise(older), fence(own), defers, contested},
 		"fence above a seen write":             {fence(older), fence(own), message.WriteTerms{Yields: true, Seen: older.Version()}, accepted},
 	} {
 		t.Run(name, func(t *testing.T) {

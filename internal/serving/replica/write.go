@@ -80,8 +80,8 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 // mustReachAllMembers reports whether write asks for the first forwarding of records on behalf of a peer outside config, which may be nil.
 // Members charge the forwarder for those that it omits. So only a member may name a share, and no debtor.
 func (v *Replica) mustReachAllMembers(request *rpc.Request, write *message.Write, config *ring.Config) bool {
-	isOutsider := write.Forward != 0 && config != nil && config.FindSlot(request.From) < 0
-	return isOutsider && hasRecords(write) && !v.spreadWrites.Contains(write.Digest())
+	isNonMember := write.Forward != 0 && config != nil && config.FindSlot(request.From) < 0
+	return isNonMember && hasRecords(write) && !v.spreadWrites.Contains(write.Digest())
 }
 
 // hasRecords reports whether write has more than promises.

@@ -80,7 +80,8 @@ func findCredibleVersion(config *ring.Config, sets []keyVote) record.Version {
 	slices.SortFunc(sets, func(a, b keyVote) int { return b.vote.Version.Compare(a.vote.Version) })
 	var reached ring.Slots
 	for _, set := range sets {
-		if reached |= set.voters; reached.Count() > config.FaultLimit() {
+		reached |= set.voters
+		if reached.Count() > config.FaultLimit() {
 			return set.vote.Version
 		}
 	}

@@ -98,8 +98,8 @@ func (f *fixture) buildCheckpoint(index store.Index, successor *ring.Config, sig
 	return checkpoint
 }
 
-// scatterRecords gives each record to a random number of random members.
-func (f *fixture) scatterRecords(records []*record.Record) {
+// distributeRecords gives each record to a random number of random members.
+func (f *fixture) distributeRecords(records []*record.Record) {
 	for _, r := range records {
 		for _, slot := range f.Random().Perm(len(f.members))[:1+f.Random().IntN(len(f.members))] {
 			syncgroup.PutRecords(f.members[slot:slot+1], r)
@@ -113,7 +113,7 @@ func TestDatagramsGrowLinearlyWithTheGroup(t *testing.T) {
 	for changeCount, maxDatagramsPerMember := range map[int]uint64{0: 30, 30: 200} {
 		for _, size := range []int{16, 32, groupSize} {
 			f := newFixture(t, 1, size, common...)
-			f.scatterRecords(syncgroup.SignRecords(t, changeCount, 2, 1000))
+			f.distributeRecords(syncgroup.SignRecords(t, changeCount, 2, 1000))
 			duration := f.runHandoff(f.members)
 			datagramCount, byteCount := f.CountTraffic()
 			t.Logf("%d members, %d changes: %d datagrams, %d bytes, %s", size, changeCount, datagramCount, byteCount, duration)
@@ -126,7 +126,7 @@ func TestHandoffWithHundredsOfDifferencesNeedsNoFallback(t *testing.T) {
 	slowtest.Skip(t)
 	records := syncgroup.SignRecords(t, 2200, 1, 1000)
 	f := newFixture(t, 1, groupSize, records[200:]...)
-	f.scatterRecords(records[:200])
+	f.distributeRecords(records[:200])
 	proposers, fallbackCount := map[identity.ID]bool{}, 0
 	for _, p := range f.members {
 		p.OnRequest = func(request *rpc.Request) {
@@ -178,7 +178,7 @@ func measureHandoffOverhead(t *testing.T, seed uint64) float64 {
 	f := newFixture(t, seed, groupSize, syncgroup.SignRecords(t, updateCount, 1, valueSize)...)
 	f.LossRate = 0.01
 	updates := syncgroup.SignRecords(t, updateCount, 2, valueSize)
-	f.scatterRecords(updates)
+	f.distributeRecords(updates)
 	syncgroup.PutRecords(f.members[:quorum], updates[:10]...)
 	duration := f.runHandoff(f.members)
 	_, byteCount := f.CountTraffic()
@@ -199,7 +199,7 @@ func TestHandoffEndsAlthoughAllCollectorsAreSilent(t *testing.T) {
 func TestRecordsOfColludersStayOutOfTheCheckpoint(t *testing.T) {
 	slowtest.Skip(t)
 	f, records := newFixture(t, 1, groupSize), syncgroup.SignRecords(t, 1054, 1, 10)
-	f.scatterRecords(records[:30])
+	f.distributeRecords(records[:30])
 	syncgroup.PutRecords(f.members[quorum:], records[30:]...)
 	f.runHandoff(f.members)
 	require.LessOrEqual(t, f.newcomer.CountRecords(), 30)

@@ -104,10 +104,10 @@ func (g page) addFilter(filter keyFilter, threshold int) (keys []keyspace.Key) {
 // takeSample starts the pruning if most of the sampled members lack threshold keys of one page.
 func (p *pruner) takeSample(threshold int) {
 	h := p.signer.handoff
-	sample, picker, asked, rareKeyCount := p.buildPage(h.env.Random().Uint64()), h.sync.NewPicker(h.predecessor), ring.Slots(0), 0
+	sample, picker, queried, rareKeyCount := p.buildPage(h.env.Random().Uint64()), h.sync.NewPicker(h.predecessor), ring.Slots(0), 0
 	for range min(sampleSize, h.predecessor.Size()-1) {
-		slot := picker.PickSlot(asked)
-		asked = asked.With(slot)
+		slot := picker.PickSlot(queried)
+		queried = queried.With(slot)
 		p.requestFilter(slot, sample.prefix, 0, func(filter keyFilter) {
 			rareKeyCount += len(sample.addFilter(filter, sampleSize/2+1))
 			if rareKeyCount >= threshold {

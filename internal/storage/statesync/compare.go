@@ -27,8 +27,8 @@ const (
 	// A comparison has minTimeout, twice as much after each failure, and at most maxTimeout. So has a batch.
 	minTimeout = 2 * time.Second
 	maxTimeout = 32 * time.Second
-	// usualSummarySize is the size of the first reply, in bytes, if the stores differ.
-	usualSummarySize = 1100
+	// expectedSummarySize is the size of the first reply, in bytes, if the stores differ.
+	expectedSummarySize = 1100
 )
 
 // Comparison describes the comparison of a local index with that of one peer.
@@ -123,7 +123,7 @@ func (c *comparison) requestSummary() {
 	}
 	c.after = request.After
 	request.SymbolStart, request.SymbolEnd, c.subtrees = uint16(len(c.symbols)), c.symbolEnd, c.subtrees[:firstIndex]
-	options := rpc.CallOptions{Timeout: maxTimeout, ReplySize: usualSummarySize}
+	options := rpc.CallOptions{Timeout: maxTimeout, ReplySize: expectedSummarySize}
 	if !c.hasReplied {
 		// The first reply is small, so a silent source need not cost the whole timeout.
 		options.Timeout = ratelimit.ComputeBackoff(minTimeout, maxTimeout, c.FailureCount/2)

@@ -31,8 +31,8 @@ type Repairer struct {
 	failureCount int
 	cancelCopy   env.Cancel
 	// holderCounts has the number of consecutive partners, up to the previous one, at which each part of the sketch was newer.
-	holderCounts     map[keyspace.Prefix]int
-	previousPartners [2]identity.ID
+	holderCounts    map[keyspace.Prefix]int
+	previousRemotes [2]identity.ID
 }
 
 // Repair describes one anti-entropy session with a random member of Config.
@@ -51,18 +51,18 @@ func (r *Repairer) Start(s *Service, options Repair) {
 	}
 	r.isRunning = true
 	config, picker, listers := options.Config, s.NewPicker(options.Config), ring.Slots(0)
-	for _, id := range r.previousPartners {
+	for _, id := range r.previousRemotes {
 		// The smallest groups have too few members for three partners and a supplier.
 		if slot := config.FindSlot(id); slot >= 0 && (listers == 0 || config.Size() > 4) {
 			listers = listers.With(slot)
 		}
 	}
 	// Colluders are always reachable, and a sender could omit the members that nobody asks. So the partner may be behind a relay.
-	partner := (&Picker{Config: config, service: s, untried: config.AllSlots()}).PickSlot(listers)
+	remote := (&Picker{Config: config, service: s, untried: config.AllSlots()}).PickSlot(listers)
 	startedAt := s.Env.Now()
 	var unlisted []keyspace.Prefix
 	comparison := Comparison{
-		Source: config.Contact(partner), Scope: options.Scope, Base: s.Store.Snapshot(), FailureCount: 2,
+		Source: config.Contact(remote), Scope: options.Scope, Base: s.Store.Snapshot(), FailureCount: 2,
 		Prefix: config.Prefix, UsesSketch: true, IsApproximate: true,
 		// A session fetches nothing that only its partner holds, so it needs no key for that.
 		SelectPart: func(part keyspace.Prefix) bool {
@@ -87,9 +87,9 @@ func (r *Repairer) Start(s *Service, options Repair) {
 			return
 		}
 		r.failureCount = 0
-		partnerIndex := ApplyChanges(comparison.Base, difference.Changes)
+		remoteIndex := ApplyChanges(comparison.Base, difference.Changes)
 		s.Debts.Settle(config.Prefix, startedAt, func(entry Entry) bool {
-			return compareVersion(entry, partnerIndex) > 0 && compareVersion(entry, comparison.Base) <= 0
+			return compareVersion(entry, remoteIndex) > 0 && compareVersion(entry, comparison.Base) <= 0
 		})
 		excess := slices.DeleteFunc(slices.Clone(difference.Changes), func(entry Entry) bool { return compareVersion(entry, comparison.Base) >= 0 })
 		// A partner that lacks more catches up by itself, or the next handoff prunes those records.
@@ -101,7 +101,7 @@ func (r *Repairer) Start(s *Service, options Repair) {
 			r.holderCounts[part] = 1
 		}
 		if options.MayFetch && len(confirmed) > 0 {
-			s.fetchConfirmed(confirmed, picker, listers.With(partner), nil, finishSession)
+			s.fetchConfirmed(confirmed, picker, listers.With(remote), nil, finishSession)
 		} else {
 			finishSession(nil)
 		}
@@ -125,9 +125,9 @@ func (r *Repairer) Stop() { r.cancelCopy.Stop() }
 
 // confirmEntries returns up to maxRepairCount of newer that the previous partner held too, and all
 // that the two previous partners held.
-func (r *Repairer) confirmEntries(newer []Entry, prefix keyspace.Prefix, partner identity.ID) (confirmed []Entry) {
+func (r *Repairer) confirmEntries(newer []Entry, prefix keyspace.Prefix, remote identity.ID) (confirmed []Entry) {
 	previous := r.holderCounts
-	r.holderCounts, r.previousPartners = map[keyspace.Prefix]int{}, [2]identity.ID{partner, r.previousPartners[0]}
+	r.holderCounts, r.previousRemotes = map[keyspace.Prefix]int{}, [2]identity.ID{remote, r.previousRemotes[0]}
 	for _, entry := range newer {
 		part := entry.Key.Prefix(prefix.Length + itemKeyBits)
 		holderCount := previous[part] + 1
@@ -140,7 +140,7 @@ func (r *Repairer) confirmEntries(newer []Entry, prefix keyspace.Prefix, partner
 }
 
 // pushRecords writes a bounded random sample of excess to partner, which may only pretend to lack them.
-func (s *Service) pushRecords(partner ring.Contact, config *ring.Config, excess []Entry) {
+func (s *Service) pushRecords(remote ring.Contact, config *ring.Config, excess []Entry) {
 	s.Env.Random().Shuffle(len(excess), func(a, b int) { excess[a], excess[b] = excess[b], excess[a] })
 	for entries := range slices.Chunk(excess[:min(len(excess), maxRepairCount/4)], pushBatchSize) {
 		write := &message.Write{QueryHeader: message.QueryHeader{Ref: config.Ref}}
@@ -150,7 +150,7 @@ func (s *Service) pushRecords(partner ring.Contact, config *ring.Config, excess 
 			}
 		}
 		if len(write.Records) > 0 {
-			s.Transport.Send(partner, write)
+			s.Transport.Send(remote, write)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func mirrorRoot(c *Colluder, request *rpc.Request) bool {
 	if signature != nil {
 		s.mirroredRoots[seen.Root] = true
 		c.sendToMembers(s, signature)
-		c.askOwnNode(signature)
+		c.queryOwnNode(signature)
 		c.dispatch(request)
 	}
 	return signature != nil

@@ -104,7 +104,7 @@ func (c *Colluder) sendToMembers(s *membership, m message.Message) {
 
 // loadList returns the candidate list that the honest node holds for s, or nil.
 func (c *Colluder) loadList(s *membership) *ring.CandidateList {
-	if reply, isList := c.askOwnNode(&message.ListRequest{Tag: s.tag}).(*message.ListReply); isList {
+	if reply, isList := c.queryOwnNode(&message.ListRequest{Tag: s.tag}).(*message.ListReply); isList {
 		return reply.List
 	}
 	return nil

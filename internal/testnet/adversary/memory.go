@@ -99,7 +99,7 @@ func (c *Colluder) rememberRecord(r *record.Record) {
 
 // loadOwnRecord returns the record that the honest node would serve for key, or nil.
 func (c *Colluder) loadOwnRecord(key keyspace.Key) *record.Record {
-	_, stored := message.UnpackVoteReply(c.askOwnNode(&message.Read{Key: key, NeedsValue: true}))
+	_, stored := message.UnpackVoteReply(c.queryOwnNode(&message.Read{Key: key, NeedsValue: true}))
 	return stored
 }
 

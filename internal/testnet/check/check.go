@@ -103,11 +103,11 @@ func (r *Result) WriteSummary(output io.Writer) {
 	for _, example := range r.Examples {
 		fmt.Fprintf(output, "  %s\n", example)
 	}
-	verdict := "FAIL"
+	outcome := "FAIL"
 	if r.Passed() {
-		verdict = "PASS"
+		outcome = "PASS"
 	}
-	fmt.Fprintf(output, "  checker: %s\n", verdict)
+	fmt.Fprintf(output, "  checker: %s\n", outcome)
 }
 
 // File checks the history at path.

@@ -39,7 +39,7 @@ func (s *shard) addGroup(prefix keyspace.Prefix, supervisorKey *identity.Key) {
 	}
 	g.proof, s.groups[prefix.Bits] = ring.Countersign(supervisorKey, config), g
 	interval := heartbeatsPerEpoch * s.network.Timing.Heartbeat
-	s.host.After(s.drawDelay(interval), func() { env.Repeat(s.host, interval, g.review) })
+	s.host.After(s.drawDelay(interval), func() { env.Repeat(s.host, interval, g.checkProgress) })
 }
 
 func (s *shard) drawDelay(limit time.Duration) time.Duration {
@@ -59,9 +59,9 @@ func (g *group) isChangeDue() bool {
 	return g.listNumber > g.proof.Config().ListNumber || slices.ContainsFunc(g.members, func(p *peer) bool { return p.hasCrashed })
 }
 
-func (g *group) review() {
+func (g *group) checkProgress() {
 	if g.hasRemoteSigner() {
-		g.reviewRemotely()
+		g.checkRemotely()
 		return
 	}
 	if g.isChangeDue() {

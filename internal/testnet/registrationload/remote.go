@@ -122,8 +122,8 @@ func (g *group) hasRemoteSigner() bool {
 	return signers[0].ID != g.shard.network.Supervisor.ID
 }
 
-// reviewRemotely does what the signer of g would do. The process cannot tell which supervisor that is, so the shard's first does.
-func (g *group) reviewRemotely() {
+// checkRemotely does what the signer of g would do. The process cannot tell which supervisor that is, so the shard's first does.
+func (g *group) checkRemotely() {
 	r, interval := g.shard.remotes[0], g.shard.network.Timing.ListInterval
 	if g.isChangeDue() {
 		g.proof = ring.Countersign(r.key, g.draftSuccessor())
