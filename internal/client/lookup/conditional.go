@@ -51,11 +51,12 @@ func (w *keyWrite) readBase() {
 	pendingCount := 2
 	finishRead := func(err error) {
 		pendingCount--
-		if err != nil {
+		switch {
+		case err != nil:
 			w.queue.finishWrite(err)
-		} else if pendingCount == 0 && isFinal {
+		case pendingCount == 0 && isFinal:
 			w.sendFinal()
-		} else if pendingCount == 0 {
+		case pendingCount == 0:
 			w.checkBase(base, highest)
 		}
 	}
