@@ -12,19 +12,17 @@ const (
 	keepaliveInterval = 18 * time.Second
 	// maxCheckedFailureCount failed probes separate the checks of a peer to which nothing answers in time.
 	maxCheckedFailureCount = 16
-	// suspendThreshold is the wall time between keepalives that indicates a suspension.
+	// suspendThreshold is the time between keepalives that indicates a suspension.
 	suspendThreshold = 2 * keepaliveInterval
 )
 
 // sendKeepalives probes one partner in turn, which also keeps a full-cone mapping open, and sends heartbeats
 // to the other relays. A new address starts a check.
 func (m *Monitor) sendKeepalives() {
-	// Round(0) strips the monotonic reading, which may stop during a suspension.
-	now := m.env.WallTime().Round(0)
-	if now.Sub(m.keepaliveTime).Abs() > suspendThreshold || m.isAddressWithheld != m.cannotAnswerCallers() {
+	if m.pauses.MeasureGap(m.env) > suspendThreshold || m.isAddressWithheld != m.cannotAnswerCallers() {
 		m.RepeatCheck()
 	}
-	m.keepaliveTime = now
+	m.pauses.Mark(m.env)
 	// While nothing answers, every second round has only heartbeats.
 	m.skipsProbe = !m.skipsProbe && m.failedProbeCount > len(m.partners)
 	if !m.skipsProbe {

@@ -99,17 +99,18 @@ type Monitor struct {
 	failedProbeCount int
 	skipsProbe       bool
 	keepaliveCount   int
-	keepaliveTime    time.Time
+	pauses           env.PauseDetector
 	clients          relayClients
 }
 
 // New starts a Monitor. It calls no callback of options before it returns.
 func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 	m := &Monitor{
-		env: e, transport: t, options: options, startedAt: e.Now(), evidence: options.Evidence, keepaliveTime: e.WallTime(),
+		env: e, transport: t, options: options, startedAt: e.Now(), evidence: options.Evidence,
 		contact:      ring.Contact{ID: t.Self(), Address: options.PublicAddress},
 		isDetermined: options.PublicAddress.IsValid(),
 	}
+	m.pauses.Mark(e)
 	ServeDialBacks(e, t, mux)
 	rpc.Handle(mux, m.handleRelayRequest)
 	rpc.Handle(mux, m.handleDialBack)

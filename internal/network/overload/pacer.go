@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/ratelimit"
@@ -20,33 +21,34 @@ const (
 	minPacingInterval = 10 * time.Millisecond
 	// minRate, in bytes per second, lets repair make progress whatever the probes report.
 	minRate = 8000
-	// rateLifetime is above the time in which small steps undo a decrease.
-	rateLifetime = 40 * time.Second
+	// The uplink counts as slow if all but one of the latest samples say so, which jitter and random loss rarely do.
+	minSampleSize, maxSampleSize = 5, 8
+	// uplinkShare of the capacity lets a queue drain.
+	uplinkShare = 0.8
+	// maxTrainDelay is the time for which a train may occupy the uplink.
+	maxTrainDelay = 15 * time.Millisecond
 )
 
-// Pacer limits the upload to a configured rate, or to the lower one that the uplink has available.
+// Pacer limits the upload to a configured rate, or to a share of the measured capacity of the uplink.
 type Pacer struct {
-	// limit and confirmedRate are in bytes per second.
-	limit, confirmedRate     int
-	rate                     ratelimit.ByteRate
-	bucket                   ratelimit.Bucket
-	bulkResumesAt, doublesAt time.Duration
+	// limit is in bytes per second.
+	limit         int
+	rate          ratelimit.ByteRate
+	bucket        ratelimit.Bucket
+	bulkResumesAt time.Duration
 	// trainDuration extends both bursts, so that a train leaves a lookup its own.
 	trainDuration time.Duration
-	// isSearching lasts from StartSearch to the next decrease.
-	isSearching bool
+	// samples are the latest measurements of the seconds that the uplink needs for a byte.
+	samples []float64
 }
 
 // NewPacer returns a Pacer that starts at its limit.
 func NewPacer(bytesPerSecond int) Pacer {
-	return Pacer{limit: bytesPerSecond, confirmedRate: bytesPerSecond, rate: ratelimit.ByteRate{PerSecond: bytesPerSecond}}
+	return Pacer{limit: bytesPerSecond, rate: ratelimit.ByteRate{PerSecond: bytesPerSecond}}
 }
 
 // GetRate returns the current rate in bytes per second.
 func (p *Pacer) GetRate() int { return p.rate.PerSecond }
-
-// IsAtLimit reports whether the rate is the configured one.
-func (p *Pacer) IsAtLimit() bool { return p.rate.PerSecond == p.limit }
 
 // ChargeBytes counts bytes that were sent.
 func (p *Pacer) ChargeBytes(now time.Duration, byteCount int) {
@@ -72,72 +74,47 @@ func (p *Pacer) GetWait(now time.Duration, isBulkOnly bool) time.Duration {
 	return 0
 }
 
-// IsBurstFull reports whether a probe that leaves now follows a whole burst of bulk traffic.
-func (p *Pacer) IsBurstFull(now time.Duration) bool {
-	return p.bucket.GetBacklog(now) > bulkBurstDuration+p.trainDuration
-}
-
-// AdaptTrain doubles the burst of bulk traffic if a probe behind a whole one met a queueDelay that is negligible, and else halves it.
-func (p *Pacer) AdaptTrain(queueDelay time.Duration) {
-	burst := bulkBurstDuration + p.trainDuration
-	switch {
-	case queueDelay < bulkBurstDuration*3/4 && p.IsAtLimit():
-		p.trainDuration = min(2*burst-bulkBurstDuration, maxTrainDuration)
-	case queueDelay > bulkBurstDuration*3/2:
-		p.trainDuration = max(burst/2-bulkBurstDuration, 0)
-	}
-}
-
-// IsUplinkFast reports whether the uplink has carried a whole burst without a queue since the latest decrease.
+// IsUplinkFast reports whether the uplink has capacity to spare at the limit.
 func (p *Pacer) IsUplinkFast() bool { return p.trainDuration > 0 }
 
 // PauseCopies follows a burst with byteCount bytes of ClassLearner. Unless the uplink is fast, that class gets a fraction of the
-// rate: a thin uplink would be full for the seconds that the probes need to find its capacity.
+// limit: a thin uplink would be full for the seconds that the probes need to find its capacity.
 func (p *Pacer) PauseCopies(now time.Duration, byteCount int) {
 	if byteCount > 0 && !p.IsUplinkFast() {
-		p.bulkResumesAt = max(p.bulkResumesAt, now+learnerRateDivisor*p.rate.ComputeCost(byteCount))
+		p.bulkResumesAt = max(p.bulkResumesAt, now+ratelimit.ByteRate{PerSecond: p.limit}.ComputeCost(learnerRateDivisor*byteCount))
 	}
 }
 
-// DecreaseRate handles loss, or a queue of queueDelay, while sentRate bytes per second were leaving.
-// A peer that hardly sends cannot be the cause. Bulk traffic pauses until the queue has drained.
-func (p *Pacer) DecreaseRate(now, queueDelay time.Duration, sentRate int) {
-	if sentRate <= minRate {
-		return
+// AddSample records that the uplink has needed duration for byteCount bytes, behind a queue of at most queueDelay.
+// After a large decrease of the rate, copies pause until that queue has drained.
+func (p *Pacer) AddSample(now time.Duration, byteCount int, duration, queueDelay time.Duration) {
+	p.samples = append(p.samples[max(len(p.samples)+1-maxSampleSize, 0):], duration.Seconds()/float64(byteCount))
+	sorted, rate := slices.Sorted(slices.Values(p.samples)), p.limit
+	p.trainDuration = 0
+	switch {
+	case len(sorted) >= minSampleSize && sorted[1]*float64(p.limit) > 1:
+		newest := slices.Sorted(slices.Values(p.samples[len(p.samples)-minSampleSize:]))
+		rate = max(int(uplinkShare/newest[minSampleSize/2]), minRate)
+	case len(sorted) > 1 && p.rate.PerSecond == p.limit:
+		utilization := max(sorted[len(sorted)*2/3]*float64(p.limit), 0.01)
+		p.trainDuration = min(max(time.Duration(float64(maxTrainDelay)/utilization)-bulkBurstDuration, 0), maxTrainDuration)
 	}
-	p.doublesAt, p.isSearching, p.trainDuration = now+rateLifetime, false, 0
-	decrease := p.rate.PerSecond / 4
-	if queueDelay > burstDuration*3/4 {
-		decrease *= 2
+	if rate < p.rate.PerSecond*3/4 {
+		p.bulkResumesAt = max(p.bulkResumesAt, now+2*queueDelay)
 	}
-	p.rate.PerSecond, p.bulkResumesAt = max(p.rate.PerSecond-decrease, min(minRate, p.limit)), now+min(queueDelay, MaxQueueDelay)
+	p.rate.PerSecond = min(rate, p.rate.PerSecond*3/2, p.limit)
 }
 
-// IncreaseRate handles a probe that met no queue. The step is small, so that a new queue grows slowly.
-// After a long time without congestion, the uplink may have changed, and the rate doubles.
-func (p *Pacer) IncreaseRate(now time.Duration) {
-	increase := p.rate.PerSecond / 100
-	if now > p.doublesAt {
-		increase, p.doublesAt = p.rate.PerSecond, now+rateLifetime/4
-	} else if p.isSearching {
-		increase = p.rate.PerSecond / 4
+// ForgetSamples returns to the limit, because the uplink cannot be measured.
+func (p *Pacer) ForgetSamples() { p.samples, p.rate.PerSecond, p.trainDuration = nil, p.limit, 0 }
+
+// GetProbeSpacing returns the upload rate, in bytes per second, at which the probes are to be most frequent.
+func (p *Pacer) GetProbeSpacing(hasCopies bool) float64 {
+	switch {
+	case hasCopies && len(p.samples) < minSampleSize:
+		return float64(p.rate.PerSecond) / (2 * learnerRateDivisor)
+	case p.IsUplinkFast() && p.samples[len(p.samples)-1]*float64(p.limit) < 1:
+		return float64(p.rate.PerSecond) * 8
 	}
-	p.rate.PerSecond = min(p.rate.PerSecond+increase, p.limit)
-	p.ConfirmRate()
+	return float64(p.rate.PerSecond)
 }
-
-// StartSearch makes the rate rise quickly until the next decrease, as in TCP's slow start. It follows a
-// delay that no decrease has removed, and that has therefore driven the rate far below the available one.
-func (p *Pacer) StartSearch() { p.isSearching = true }
-
-// RaiseRate returns to an earlier rate, as far as the limit allows.
-func (p *Pacer) RaiseRate(bytesPerSecond int) {
-	p.rate.PerSecond = min(bytesPerSecond, p.limit)
-	p.ConfirmRate()
-}
-
-// ConfirmRate makes the decreases so far final.
-func (p *Pacer) ConfirmRate() { p.confirmedRate = p.rate.PerSecond }
-
-// RestoreRate reverts the decreases that are not final, because others have caused the delay.
-func (p *Pacer) RestoreRate() { p.rate.PerSecond = p.confirmedRate }

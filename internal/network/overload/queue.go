@@ -140,10 +140,16 @@ func (q *Queue[T]) countBytes(f *flowQueue[T], sizeChange int) {
 // IsEmpty reports whether no entry is queued.
 func (q *Queue[T]) IsEmpty() bool { return q.byteCount == 0 }
 
-// IsBulkOnly reports whether all entries belong to copies.
-func (q *Queue[T]) IsBulkOnly() bool {
-	return q.byteCount == q.classes[ClassBulk].byteCount+q.classes[ClassCount+ClassBulk].byteCount+q.classes[ClassLearner].byteCount
+// CountBytes returns the size of the entries, with or without those of copies.
+func (q *Queue[T]) CountBytes(includesCopies bool) int {
+	if includesCopies {
+		return q.byteCount
+	}
+	return q.byteCount - q.classes[ClassBulk].byteCount - q.classes[ClassCount+ClassBulk].byteCount - q.classes[ClassLearner].byteCount
 }
+
+// IsBulkOnly reports whether all entries belong to copies.
+func (q *Queue[T]) IsBulkOnly() bool { return q.CountBytes(false) == 0 }
 
 // CountBytesAhead returns the queued bytes that would leave before the last of size further bytes of flow.
 func (q *Queue[T]) CountBytesAhead(flow Flow, size int) (total int) {

@@ -13,10 +13,8 @@
 // work. Senders choose their levels, so a source over its budget ranks below every level. An idle
 // peer refuses nobody, so carrier-grade NAT costs nothing then.
 //
-// The classes of traffic share the upload by weight. The rate follows pings to a few reference peers.
-// A delay that stays the same after the rate has fallen is caused by others, and becomes the new base.
-// A faulty reference can hide congestion until it is replaced, and a peer that knows too few
-// reachable peers does not adapt. docs/lookups.md gives the reasons for the policy.
+// The classes of traffic share the upload by weight. The rate follows the measured capacity of the uplink.
+// A peer that knows too few reachable peers does not adapt. docs/lookups.md gives the reasons for the policy.
 package overload
 
 import "time"

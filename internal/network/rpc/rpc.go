@@ -124,8 +124,6 @@ type Request struct {
 // Admission is the transport's account of one request.
 type Admission interface {
 	Admit(work overload.Work) bool
-	// GrantCredit lets byteCount more bytes go to the source address, for which the handler has other evidence.
-	GrantCredit(byteCount int)
 }
 
 // Admit reports whether the local peer has the capacity for work. A handler calls it before it does

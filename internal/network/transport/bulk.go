@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/format/identity"
 )
@@ -12,6 +13,8 @@ const (
 	maxBulkWindow     = 32
 	// sourceWindow keeps the next reply queued at the source, which paces its own uplink.
 	sourceWindow = 2
+	// The window shrinks once minLateCount replies in a row are late by maxBulkDelay.
+	minLateCount, maxBulkDelay = 3, 50 * time.Millisecond
 )
 
 // bulkWindow limits the pending bulk calls, so that their replies do not fill the local downlink.
@@ -19,8 +22,8 @@ type bulkWindow struct {
 	start           func(*call)
 	waiting, active []*call
 	size            int
-	// hasDecreased ends the exponential growth of size.
-	hasDecreased bool
+	// lateCount counts the consecutive replies that have met a queue.
+	lateCount int
 }
 
 func (w *bulkWindow) enqueueCall(c *call) {
@@ -68,27 +71,18 @@ func (w *bulkWindow) releaseCall(c *call) {
 	w.startWaiting()
 }
 
-// increaseWindow widens a window that is in use.
-func (w *bulkWindow) increaseWindow() (isInUse bool) {
-	if !w.isFull() {
-		return false
+// addQueueDelay takes the excess of the round trip of a call. Only a queue in the local downlink delays all sources.
+func (w *bulkWindow) addQueueDelay(delay time.Duration) {
+	w.lateCount++
+	switch {
+	case delay < maxBulkDelay && w.isFull():
+		w.lateCount, w.size = 0, min(w.size+1, maxBulkWindow)
+		w.startWaiting()
+	case delay < maxBulkDelay:
+		w.lateCount = 0
+	case w.lateCount >= minLateCount:
+		w.size = max(w.size-1, 1)
 	}
-	increase := w.size / 2
-	if w.hasDecreased {
-		increase = 1
-	}
-	w.size = min(w.size+increase, maxBulkWindow)
-	w.startWaiting()
-	return true
-}
-
-// decreaseWindow halves the window, or returns false if it has one call.
-func (w *bulkWindow) decreaseWindow() bool {
-	if w.size == 1 {
-		return false
-	}
-	w.size, w.hasDecreased = (w.size+1)/2, true
-	return true
 }
 
 func countCalls(calls []*call, matches func(*call) bool) (count int) {

@@ -63,7 +63,8 @@ type call struct {
 
 	// loadMargin and retryDelay are the extensions for the load at the latest attempt.
 	loadMargin, retryDelay time.Duration
-	// isInternal marks a probe of the transport itself.
+	// isProbe marks a ping of probeBurst, and isInternal one of testMTU.
+	isProbe      bool
 	isInternal   bool
 	hasTestedMTU bool
 	// isSilent marks a bulk call that has missed a retransmission timeout.
@@ -119,6 +120,7 @@ func (t *Endpoint) prepareCall(c *call, m message.Message) (err error) {
 	if c.request, err = t.newTransfer(kindRequest, t.newExchange(), m); err != nil {
 		return err
 	}
+	c.request.bypassesQueue = c.isProbe
 	if c.options.Bulk {
 		c.request.flow.Class = overload.ClassBulk
 	} else {

@@ -13,7 +13,6 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -99,8 +98,7 @@ func runCopyWithLookups(t *testing.T, seed uint64, c uplinkCase, callCount int) 
 	return delays, float64(copiedBytes) / n.Now().Seconds()
 }
 
-// About one seed in five misses the share that TestTrafficAdaptsToTheAvailableUplink expects on this link.
-func TestKnownBugDelayAndRandomLossCanStarveACopy(t *testing.T) {
+func TestDelayAndRandomLossStarveNoCopy(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
 	c := uplinkCase{rate: 2e6, lossShare: 0.1, queueLength: 200 * time.Millisecond, householdDelay: 650 * time.Millisecond}
@@ -109,9 +107,7 @@ func TestKnownBugDelayAndRandomLossCanStarveACopy(t *testing.T) {
 		_, bulkRate := runCopyWithLookups(t, seed, c, 1000)
 		shares = append(shares, bulkRate/DefaultUploadLimit)
 	}
-	slices.Sort(shares)
-	require.Greater(t, shares[len(shares)/2], 0.15, "median share of the upload limit")
-	knownbug.ExpectMiss(t, "lowest share of the upload limit", shares[0], 0.15, 0.02)
+	require.Greater(t, slices.Min(shares), 0.15, "lowest share of the upload limit")
 }
 
 func TestTrafficAdaptsToTheAvailableUplink(t *testing.T) {
@@ -152,7 +148,7 @@ func TestOnlyAFastUplinkSendsTrainsOfWideFragments(t *testing.T) {
 			request.Admit(overload.Work{Class: overload.ClassBulk})
 			request.Reply(newPayload(bulkReplySize))
 		})
-		for range referenceCount {
+		for range minReferenceCount {
 			n.runCall(source, n.addPeer(1).getContact(), &message.Ping{}, rpc.CallOptions{})
 		}
 		n.limitUplink(source, rate, time.Second)
@@ -182,7 +178,7 @@ func TestCopyOfALearnerFillsNoThinUplinkAtItsStart(t *testing.T) {
 			request.Reply(newPayload(bulkReplySize))
 		})
 		var member ring.Contact
-		for range referenceCount {
+		for range minReferenceCount {
 			member = n.addPeer(1).getContact()
 			n.runCall(source, member, &message.Ping{}, rpc.CallOptions{})
 		}

@@ -154,6 +154,9 @@ func (t *Endpoint) Self() identity.ID { return t.self }
 // GetRetryDelay implements rpc.Transport.
 func (t *Endpoint) GetRetryDelay() time.Duration { return t.load.GetRetryDelay(t.env.Now()) }
 
+// GetUploadRate implements rpc.Transport.
+func (t *Endpoint) GetUploadRate() int { return t.uplink.pacer.GetRate() }
+
 // GetLoadDelay implements rpc.Transport.
 func (t *Endpoint) GetLoadDelay() time.Duration {
 	return max(t.load.GetDelay(t.env.Now()), (t.getDelayFloor()-congestedRTT)/time.Duration(overload.Reply))

@@ -76,7 +76,7 @@ type transfer struct {
 	deadline time.Duration
 	// isAdmitted marks a message of a request that has passed admission.
 	isAdmitted bool
-	// bypassesQueue marks a pong that leaves at once.
+	// bypassesQueue marks a ping or pong that leaves at once.
 	bypassesQueue bool
 	// wasBundled is set if it left in a datagram whose header has another exchange.
 	wasBundled bool

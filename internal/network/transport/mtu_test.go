@@ -50,7 +50,8 @@ func TestNarrowAccessLinkIsDetectedOnceForAllPeers(t *testing.T) {
 // addFastPeer is addPeer for a peer whose probes have shown a fast uplink.
 func (n *testNetwork) addFastPeer(replySize int) *testPeer {
 	p := n.addPeer(replySize)
-	p.uplink.pacer.AdaptTrain(0)
+	p.uplink.pacer.AddSample(0, 1000, 0, 0)
+	p.uplink.pacer.AddSample(0, 1000, 0, 0)
 	return p
 }
 

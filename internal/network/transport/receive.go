@@ -66,7 +66,6 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 		return dropMalformed
 	}
 	now := t.env.Now()
-	t.noteReception()
 	t.failureCount = 0
 	peer = t.links.retain(peer)
 	peer.lastReceived, peer.knewLinkAt, peer.failureCount = now, now, 0

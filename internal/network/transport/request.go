@@ -43,13 +43,6 @@ func (s *servedRequest) Admit(work overload.Work) bool {
 	return true
 }
 
-// GrantCredit implements rpc.Admission.
-func (s *servedRequest) GrantCredit(byteCount int) {
-	if s.via.relay == nil && s.peer.candidate == s.via.address {
-		s.peer.credit = min(s.peer.credit+byteCount, maxCredit)
-	}
-}
-
 // assignFlow charges x, a reply or a call on behalf of s, to the share of the requester.
 func (s *servedRequest) assignFlow(x *transfer) {
 	if x.isAdmitted = s.isAdmitted; s.isAdmitted {

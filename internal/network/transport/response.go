@@ -47,21 +47,22 @@ func (t *Endpoint) measureResponse(in *incoming) {
 		sample = max(sample-handlingTime, min(sample, rtt.minimum))
 	}
 	isDirect := in.via.relay == nil && !c.options.IsNamedByRequester
-	if isDirect && rtt.minimum != 0 && !c.options.Bulk {
+	switch {
+	case !isDirect || rtt.minimum == 0:
+	case c.options.Bulk:
+		t.bulk.addQueueDelay(sample - handlingTime - rtt.minimum)
+	default:
 		t.load.AddRoundTrip(now, binary.LittleEndian.Uint64(in.peer.id[:]), sample-rtt.minimum)
 	}
 	rtt.addSample(sample)
 	if isDirect && in.via.address == c.contact.Address {
-		t.probe.offerReference(now, c.contact, sample, rtt.minimum)
+		t.probe.offerReference(c.contact)
 	}
 }
 
 func (t *Endpoint) handleReply(in *incoming) {
 	c := in.call
 	t.recordResponse(in)
-	if c.options.Bulk {
-		t.probe.bulkBytes += len(in.payload)
-	}
 	if !in.isFragment() {
 		t.deliverReply(c, in.payload)
 		return

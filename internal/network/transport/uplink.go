@@ -124,7 +124,7 @@ func (t *Endpoint) shouldBypassQueue(pong *transfer) bool {
 	return wouldWait && u.bypassed.GetBacklog(now) < overload.MaxQueueDelay
 }
 
-// bypassQueue sends a pong at once. A congestion probe would take a wait in the local queue for one in the
+// bypassQueue sends a probe or a pong at once. A probe would take a pong that the local queue drops for an overflow in the
 // link of its sender, so saturated peers that probe each other would all fall to the lowest rate.
 func (t *Endpoint) bypassQueue(o *outgoing) {
 	u, now := &t.uplink, t.env.Now()
@@ -144,8 +144,23 @@ func (t *Endpoint) scheduleFlush() {
 // message, so only a host that is about to stop calls it.
 func (t *Endpoint) Flush() {
 	u, now := &t.uplink, t.env.Now()
+	switch {
+	case u.pacer.GetWait(now, u.queue.IsBulkOnly()) > 0:
+	case t.isProbeDue(now):
+		t.probeBurst(t.sendBurst)
+	default:
+		t.sendBurst()
+	}
+	u.stopTimer.Stop()
+	if u.stopTimer = nil; !u.queue.IsEmpty() {
+		t.scheduleFlush()
+	}
+}
+
+func (t *Endpoint) sendBurst() {
+	u, now := &t.uplink, t.env.Now()
 	learnerBytes := 0
-	for !u.queue.IsEmpty() && u.pacer.GetWait(now, u.queue.IsBulkOnly()) == 0 {
+	for hasRoom := true; hasRoom && !u.queue.IsEmpty(); hasRoom = u.pacer.GetWait(now, u.queue.IsBulkOnly()) == 0 {
 		if entry := u.queue.Peek(); t.dequeueEntry(entry, now) {
 			size := t.transmit(&entry.Value, now)
 			if entry.Value.transfer.flow.Class == overload.ClassLearner {
@@ -154,11 +169,6 @@ func (t *Endpoint) Flush() {
 		}
 	}
 	u.pacer.PauseCopies(now, learnerBytes)
-	u.stopTimer.Stop()
-	if u.stopTimer = nil; !u.queue.IsEmpty() {
-		t.scheduleFlush()
-	}
-	t.startProbeIfDue()
 }
 
 // dequeueEntry removes entry from the queue, and reports whether it is still worth sending.

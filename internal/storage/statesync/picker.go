@@ -29,6 +29,8 @@ type Picker struct {
 	responsive ring.Slots
 	// spared are the members that were slow or busy. Faulty members claim to be neither, so it holds at most a third of all.
 	spared ring.Slots
+	// asked are the members whose batch is pending. A slow one would get several before its first reply.
+	asked ring.Slots
 	// usualDuration is a moving average of the durations of batches.
 	usualDuration time.Duration
 	window        window
@@ -77,6 +79,7 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 	if p.sparesMonitors {
 		prefer(direct&^p.Config.Monitors(), minDirectCount/2)
 	}
+	prefer(direct&^p.asked, 1)
 	slot := slices.Collect(usable.All())[p.service.Env.Random().IntN(usable.Count())]
 	p.untried = p.untried.Without(slot)
 	return slot
