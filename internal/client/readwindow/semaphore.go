@@ -114,7 +114,8 @@ func (s *semaphore) adjust(succeeded, isOverloaded bool) {
 
 // shortenPause handles a sign that the overload is over.
 func (s *semaphore) shortenPause() {
-	if s.pause /= 4; s.pause < minPause {
+	s.pause /= 4
+	if s.pause < minPause {
 		s.pause = 0
 	}
 	s.resumesAt = min(s.resumesAt, s.env.Now())

@@ -42,7 +42,8 @@ func TestOnlyAnOverloadPausesTheRounds(t *testing.T) {
 			claim := window.acquire(false, c.Now()+time.Minute, func() { isGranted = true })
 			require.True(t, c.RunUntil(time.Minute, func() bool { return isGranted }))
 			wait = c.Now() - queuedAt
-			if c.RunFor(time.Millisecond); !succeeded {
+			c.RunFor(time.Millisecond)
+			if !succeeded {
 				claim.reportCongestion(isOverloaded)
 			}
 			claim.release(succeeded)

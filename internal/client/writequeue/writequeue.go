@@ -82,8 +82,8 @@ type Queue struct {
 	virtualTime int64
 	flowEnds    map[flow]int64
 	// duration is the smoothed running time of a successful write.
-	duration     time.Duration
-	cancelReview env.Cancel
+	duration       time.Duration
+	cancelDispatch env.Cancel
 }
 
 // New returns an empty Queue. findRoute returns the cached route of a key, or nil.
@@ -111,7 +111,7 @@ func (q *Queue) Enqueue(first *record.Record, key keyspace.Key, size int, deadli
 	q.flowEnds[source] = w.virtualEnd
 	q.waiting = insertSorted(q.waiting, w)
 	q.waitingCount++
-	q.scheduleReview(0)
+	q.scheduleDispatch(0)
 	return func(succeeded bool) { q.release(w, succeeded) }
 }
 
@@ -152,14 +152,14 @@ func (q *Queue) release(w *queuedWrite, succeeded bool) {
 		if succeeded {
 			q.duration = UpdateDuration(q.duration, w.expectedDuration, q.env.Now()-w.startedAt)
 		}
-		q.scheduleReview(0)
+		q.scheduleDispatch(0)
 	}
 }
 
-func (q *Queue) scheduleReview(delay time.Duration) {
-	q.cancelReview.Stop()
+func (q *Queue) scheduleDispatch(delay time.Duration) {
+	q.cancelDispatch.Stop()
 	if len(q.waiting)+len(q.blocked) > 0 {
-		q.cancelReview = q.env.After(delay, q.startWrites)
+		q.cancelDispatch = q.env.After(delay, q.startWrites)
 	}
 }
 
@@ -187,7 +187,7 @@ func (q *Queue) startWrites() {
 	if len(q.flowEnds) > 2*q.waitingCount {
 		maps.DeleteFunc(q.flowEnds, func(_ flow, end int64) bool { return end <= q.virtualTime || q.waitingCount == 0 })
 	}
-	q.scheduleReview(maxUplinkDelay)
+	q.scheduleDispatch(maxUplinkDelay)
 }
 
 // isTooLate reports whether w would probably miss its deadline. A write that has hardly waited runs anyway.
@@ -198,7 +198,8 @@ func (q *Queue) isTooLate(w *queuedWrite) bool {
 
 // unblockWrites makes the blocked writes look up their routes again, which may have become known or changed.
 func (q *Queue) unblockWrites() {
-	if q.unblockAt = q.env.Now() + stallTimeout; len(q.blocked) == 0 {
+	q.unblockAt = q.env.Now() + stallTimeout
+	if len(q.blocked) == 0 {
 		return
 	}
 	for _, blocked := range q.blocked {
@@ -220,7 +221,8 @@ func (q *Queue) takeNext(window int) *queuedWrite {
 		if w.onStart != nil && activeBytes+w.size > window {
 			return nil
 		}
-		if *source = (*source)[1:]; w.onStart == nil {
+		*source = (*source)[1:]
+		if w.onStart == nil {
 			continue
 		}
 		if route := q.findRoute(w.key); route != nil {

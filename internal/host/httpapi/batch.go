@@ -47,12 +47,12 @@ func (a *peerAPI) parseAddressList(field string, texts []string) ([]pollen.Addre
 
 // newBatchRoute has no default timeout, because that of GetBatch counts from the latest answer.
 func (a *peerAPI) newBatchRoute() Route {
-	route := newReadRoute(http.MethodPost, "/v1/lookup", a.lookUpBatch)
+	route := newReadRoute(http.MethodPost, "/v1/lookup", a.getRecords)
 	route.DefaultTimeout = 0
 	return route
 }
 
-func (a *peerAPI) lookUpBatch(w http.ResponseWriter, r *http.Request) error {
+func (a *peerAPI) getRecords(w http.ResponseWriter, r *http.Request) error {
 	addresses, err := a.parseAddresses(r, maxBatchSize)
 	if err != nil {
 		return err

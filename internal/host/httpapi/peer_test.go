@@ -213,17 +213,17 @@ type resultBody struct {
 }
 
 func (a *apiTest) testBatch(t *testing.T) {
-	lookUp := func(addresses ...string) call {
+	getRecord := func(addresses ...string) call {
 		return call{"lookUpBatch", "/v1/lookup", encodeAddresses(t, addresses...), nil}
 	}
 	a.expect(t, 200, newPut("batch", "x"))
-	results := decodeJSON[map[string][]resultBody](t, a.expect(t, 200, lookUp("self/absent", "self/batch")).body)["results"]
+	results := decodeJSON[map[string][]resultBody](t, a.expect(t, 200, getRecord("self/absent", "self/batch")).body)["results"]
 	require.Equal(t, resultBody{Outcome: "not_found"}, results[0])
 	require.Equal(t, "x", string(results[1].Record.Value))
 	require.NoError(t, results[1].Record.Verify(a.network.Network))
-	require.Contains(t, a.expect(t, 400, lookUp("self/a", "b")).body, "addresses[1]")
-	a.expect(t, 400, lookUp())
-	a.expect(t, 400, lookUp(slices.Repeat([]string{"self/a"}, 1001)...))
+	require.Contains(t, a.expect(t, 400, getRecord("self/a", "b")).body, "addresses[1]")
+	a.expect(t, 400, getRecord())
+	a.expect(t, 400, getRecord(slices.Repeat([]string{"self/a"}, 1001)...))
 }
 
 func (a *apiTest) testWatch(t *testing.T) {

@@ -25,9 +25,9 @@ type check struct {
 	// seedPeers have no relays. The current partners come first, and the others in random order.
 	seedPeers    []ring.Contact
 	observations []observation
-	// endpoint is the result so far, and isSettled says that another check would probably not change it.
-	endpoint  ring.Endpoint
-	isSettled bool
+	// endpoint is the result so far, and isStable says that another check would probably not change it.
+	endpoint ring.Endpoint
+	isStable bool
 	// isOutdated is set if the local network has changed during the check.
 	isOutdated bool
 }
@@ -46,7 +46,7 @@ func (m *Monitor) startCheck() {
 		found = slices.Clone(m.options.FindSeedPeers(maxSeedPeers))
 	}
 	m.env.Random().Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
-	for _, seedPeer := range append(listSeedPeers(m.partners), found...) {
+	for _, seedPeer := range append(listSeedPeers(m.keepaliveTargets), found...) {
 		isDuplicate := func(other ring.Contact) bool { return other.ID == seedPeer.ID || other.Address == seedPeer.Address }
 		if seedPeer.Address.IsValid() && seedPeer.ID != m.contact.ID && !slices.ContainsFunc(c.seedPeers, isDuplicate) {
 			c.seedPeers = append(c.seedPeers, seedPeer.ToMember().ToContact())
@@ -54,7 +54,7 @@ func (m *Monitor) startCheck() {
 	}
 	m.isAddressWithheld = m.cannotAnswerCallers()
 	if m.options.PublicAddress.IsValid() {
-		c.endpoint, c.isSettled = ring.Endpoint{Address: m.options.PublicAddress}, true
+		c.endpoint, c.isStable = ring.Endpoint{Address: m.options.PublicAddress}, true
 		c.selectRelays()
 		return
 	}
@@ -128,7 +128,7 @@ func (c *check) evaluateObservations(observations []observation) {
 		return
 	}
 	c.selectFamily(observations)
-	c.isSettled = c.isAddressWithheld || len(c.observations) > conclusiveCount
+	c.isStable = c.isAddressWithheld || len(c.observations) > conclusiveCount
 	for _, o := range c.observations {
 		address := c.getExternalAddress(o)
 		agreeing := slices.DeleteFunc(slices.Clone(c.observations), func(o observation) bool { return c.getExternalAddress(o) != address })
@@ -198,12 +198,12 @@ func (c *check) finishCheck(relays []observation) {
 	}
 	c.failedProbeCount = 0
 	contact := ring.NewMember(c.contact.ID, c.endpoint).ToContact()
-	contact.Relays, c.partners = listSeedPeers(relays), relays
+	contact.Relays, c.keepaliveTargets = listSeedPeers(relays), relays
 	if len(relays) == 0 {
-		c.partners = c.observations[:min(len(c.observations), 1)]
+		c.keepaliveTargets = c.observations[:min(len(c.observations), 1)]
 	}
 	switch {
-	case c.isSettled && len(relays) == c.getRelayCount():
+	case c.isStable && len(relays) == c.getRelayCount():
 		c.endCheck(0)
 	case len(relays) == 0 && !contact.IsReachable():
 		c.endCheck(maxOfflineInterval)

@@ -54,7 +54,7 @@ func (m *Monitor) isUnmapped(peer ring.Contact) bool {
 // testAddress asks for dial-backs to address, which observers have reported, unless it is declared or recently tested.
 func (c *check) testAddress(address netip.AddrPort, observers []observation) {
 	if c.isBootstrapAddress(address) || c.options.DeclaresLoopback && address.Addr().IsLoopback() {
-		c.isSettled = true
+		c.isStable = true
 		c.acceptAddress(address, true)
 		return
 	}
@@ -62,7 +62,7 @@ func (c *check) testAddress(address netip.AddrPort, observers []observation) {
 		c.testedAt, c.isDisputed, c.confirmers = 0, false, nil
 		c.setEvidence(Evidence{Address: address})
 	}
-	if !env.IsRecent(c.testedAt, c.env.Now(), settledCheckInterval/2) {
+	if !env.IsRecent(c.testedAt, c.env.Now(), stableCheckInterval/2) {
 		c.selectDialers()
 	}
 	if len(c.dialers) == 0 {
@@ -155,7 +155,7 @@ func (c *check) evaluateDialBacks() {
 }
 
 func (c *check) applyEvidence() {
-	c.isSettled = env.IsRecent(c.testedAt, c.env.Now(), settledCheckInterval/2)
+	c.isStable = env.IsRecent(c.testedAt, c.env.Now(), stableCheckInterval/2)
 	switch {
 	case c.evidence.IsRefuted:
 		c.selectRelays()

@@ -24,30 +24,30 @@ func (m *Monitor) sendKeepalives() {
 	}
 	m.pauses.Mark(m.env)
 	// While nothing answers, every second round has only heartbeats.
-	m.skipsProbe = !m.skipsProbe && m.failedProbeCount > len(m.partners)
+	m.skipsProbe = !m.skipsProbe && m.failedProbeCount > len(m.keepaliveTargets)
 	if !m.skipsProbe {
 		m.keepaliveCount++
 	}
-	for index, partner := range m.partners {
-		if index == m.keepaliveCount%len(m.partners) && !m.skipsProbe {
-			m.probePartner(partner)
+	for index, keepaliveTarget := range m.keepaliveTargets {
+		if index == m.keepaliveCount%len(m.keepaliveTargets) && !m.skipsProbe {
+			m.probeKeepaliveTarget(keepaliveTarget)
 		} else {
-			m.transport.Send(partner.seedPeer, &message.Heartbeat{})
+			m.transport.Send(keepaliveTarget.seedPeer, &message.Heartbeat{})
 		}
 	}
 }
 
-func (m *Monitor) probePartner(partner observation) {
-	seedPeers := []ring.Contact{partner.seedPeer}
+func (m *Monitor) probeKeepaliveTarget(keepaliveTarget observation) {
+	seedPeers := []ring.Contact{keepaliveTarget.seedPeer}
 	compare := func(observations []observation) {
 		if len(observations) == 0 {
 			m.handleProbeFailure()
 			return
 		}
 		// The earlier failures were those of relays, unless all have failed.
-		hasLostRelay := m.failedProbeCount > 0 && m.failedProbeCount < len(m.partners)
+		hasLostRelay := m.failedProbeCount > 0 && m.failedProbeCount < len(m.keepaliveTargets)
 		m.failedProbeCount = 0
-		if hasLostRelay || observations[0].address != partner.address {
+		if hasLostRelay || observations[0].address != keepaliveTarget.address {
 			m.requestCheck()
 		}
 	}
@@ -62,7 +62,7 @@ func (m *Monitor) probePartner(partner observation) {
 // looks the same, and new relays would only add to its load.
 func (m *Monitor) handleProbeFailure() {
 	m.failedProbeCount++
-	first := max(len(m.partners), 2)
+	first := max(len(m.keepaliveTargets), 2)
 	if m.failedProbeCount == first || m.failedProbeCount == 4*first || m.failedProbeCount%maxCheckedFailureCount == 0 {
 		m.requestCheck()
 	}

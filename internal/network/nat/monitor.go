@@ -26,8 +26,8 @@ const (
 	maxCheckInterval = 5 * time.Minute
 	// maxOfflineInterval limits the backoff while the peer has neither a relay nor a reachable address.
 	maxOfflineInterval = 15 * time.Second
-	// settledCheckInterval separates the checks of a peer whose situation is known.
-	settledCheckInterval = 30 * time.Minute
+	// stableCheckInterval separates the checks of a peer whose situation is known.
+	stableCheckInterval = 30 * time.Minute
 	// maxSeedRequestInterval is the backoff up to which an inconclusive check asks for new seed peers.
 	maxSeedRequestInterval = 4 * time.Second
 )
@@ -87,8 +87,8 @@ type Monitor struct {
 	mappedPort uint16
 	// isAddressWithheld is the result of Options.CannotAnswerCallers in the latest check.
 	isAddressWithheld bool
-	// partners show a change of the address. They are the relays, or else one observer.
-	partners []observation
+	// keepaliveTargets show a change of the address. They are the relays, or else one observer.
+	keepaliveTargets []observation
 
 	// check is nil between checks.
 	check         *check
@@ -170,7 +170,7 @@ func (m *Monitor) requestCheck() {
 	}
 }
 
-// endCheck schedules the next check: with exponential backoff up to maxInterval, or after settledCheckInterval if that is zero.
+// endCheck schedules the next check: with exponential backoff up to maxInterval, or after stableCheckInterval if that is zero.
 func (m *Monitor) endCheck(maxInterval time.Duration) {
 	isOutdated := m.check.isOutdated
 	m.check = nil
@@ -179,7 +179,7 @@ func (m *Monitor) endCheck(maxInterval time.Duration) {
 		m.RepeatCheck()
 	case maxInterval == 0:
 		m.checkInterval = 0
-		m.scheduleCheck(env.AddJitter(m.env, settledCheckInterval))
+		m.scheduleCheck(env.AddJitter(m.env, stableCheckInterval))
 	default:
 		m.checkInterval = min(max(minCheckInterval, m.checkInterval*3/2), maxInterval)
 		m.scheduleCheck(env.AddJitter(m.env, m.checkInterval))

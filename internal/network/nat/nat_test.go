@@ -145,9 +145,9 @@ func TestEachNATTypeGetsAStableWorkingContact(t *testing.T) {
 	}
 }
 
-// addLiar adds a seed peer that claims dial-backs without sending them, and dials from its own
+// addFaultyPeer adds a seed peer that claims dial-backs without sending them, and dials from its own
 // address, to which a NAT mapping exists.
-func (n *testNetwork) addLiar() {
+func (n *testNetwork) addFaultyPeer() {
 	p := n.addHelper()
 	rpc.Handle(p.mux, func(request *rpc.Request, m *message.DialRequest) {
 		p.endpoint.Send(ring.Contact{ID: request.From, Address: request.Address}, &message.DialBack{Nonce: m.Nonce})
@@ -167,7 +167,7 @@ func TestDecisionSurvivesLiarsLossAndDeadSeedPeers(t *testing.T) {
 				n.addHelper()
 			}
 			for index := range 5 {
-				n.addLiar()
+				n.addFaultyPeer()
 				n.peers[index].host.Kill()
 			}
 			p := n.addPeer(natType)

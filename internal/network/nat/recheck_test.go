@@ -26,7 +26,7 @@ func TestRestartedHomePeerOfASmallNetworkDoesNotClaimToBePublic(t *testing.T) {
 }
 
 func TestPeerNoticesThatItsRouterStartsFiltering(t *testing.T) {
-	for suspension, timeout := range map[time.Duration]time.Duration{0: settledCheckInterval * 3 / 2, time.Minute: 30 * time.Second} {
+	for suspension, timeout := range map[time.Duration]time.Duration{0: stableCheckInterval * 3 / 2, time.Minute: 30 * time.Second} {
 		n := newTestNetwork(t, 1, 30)
 		p := n.addPeer(link.Public)
 		n.RunFor(time.Minute)
@@ -111,11 +111,11 @@ func TestSlowNetworkCausesNoMoreDatagramsAndNoNewContact(t *testing.T) {
 			return datagramCount
 		}
 		n.RunFor(time.Minute)
-		calmCount := countDatagrams()
+		idleCount := countDatagrams()
 		n.extraDelay, n.extraLossShare = 2*time.Second, 0.3
 		slowCount := countDatagrams()
-		t.Logf("%s: %d datagrams when calm, %d when slow", natType, calmCount, slowCount)
-		assert.Less(t, slowCount, calmCount*5/4, natType)
+		t.Logf("%s: %d datagrams when calm, %d when slow", natType, idleCount, slowCount)
+		assert.Less(t, slowCount, idleCount*5/4, natType)
 		n.extraDelay, n.extraLossShare = 0, 0
 		n.RunFor(time.Minute)
 		assert.Equal(t, 1, p.changeCount, natType)

@@ -45,7 +45,8 @@ func (c *relayClients) admitClient(client relayClient) bool {
 			(*c)[index] = client
 			return true
 		}
-		if slotCounts[other.source]++; slotCounts[other.source] > largestCount {
+		slotCounts[other.source]++
+		if slotCounts[other.source] > largestCount {
 			largestCount, evictedIndex = slotCounts[other.source], index
 		}
 	}
@@ -80,7 +81,7 @@ func (c *check) getRelayCount() int {
 // The order of their answers has no effect, because colluders have the best links.
 func (c *check) selectRelays() {
 	// The dialers stay unmapped for the next check while the result is open and others can relay.
-	isSpared := !c.isSettled && len(c.observations) > conclusiveCount
+	isSpared := !c.isStable && len(c.observations) > conclusiveCount
 	var candidates []ring.Contact
 	for index, seedPeer := range append(listSeedPeers(c.observations), c.seedPeers...) {
 		isListed := slices.ContainsFunc(candidates, func(other ring.Contact) bool { return other.ID == seedPeer.ID })

@@ -96,7 +96,7 @@ func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDel
 		delay = max(delay, loadDelay)
 	}
 	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
-	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*usualDelay) {
+	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*baselineDelay) {
 		return false
 	}
 	// The debt outlasts a short pause of a flood.

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// usualDelay covers jitter and scheduling on a path without a queue.
-	usualDelay = 25 * time.Millisecond
+	// baselineDelay covers jitter and scheduling on a path without a queue.
+	baselineDelay = 25 * time.Millisecond
 	// maxDelay limits the signal, and so the timeouts that include it.
 	maxDelay = 4 * time.Second
 	// retryDelayFactor is the ratio of the retry delay to the wait for the processor.
@@ -33,7 +33,7 @@ const (
 type Meter struct {
 	local      sample
 	roundTrips []sample
-	// roundTripDelay is valid for usualDelay after computedAt.
+	// roundTripDelay is valid for baselineDelay after computedAt.
 	roundTripDelay, computedAt time.Duration
 }
 
@@ -46,7 +46,7 @@ type sample struct {
 // so that a single pause of the process hardly raises the average.
 func (m *Meter) AddLocalDelay(now, delay time.Duration) {
 	average := m.local.getDelay(now)
-	m.local = sample{delay: average + (min(delay, 3*average+4*usualDelay)-average)/8, takenAt: now}
+	m.local = sample{delay: average + (min(delay, 3*average+4*baselineDelay)-average)/8, takenAt: now}
 }
 
 // AddRoundTrip records the excess of a round trip over the shortest one to the same peer. The local
@@ -62,20 +62,20 @@ func (m *Meter) AddRoundTrip(now time.Duration, peer uint64, excess time.Duratio
 
 // GetDelay returns the load signal: about the mean time that an exchange waits in queues.
 func (m *Meter) GetDelay(now time.Duration) time.Duration {
-	if !env.IsRecent(m.computedAt, now, usualDelay) {
+	if !env.IsRecent(m.computedAt, now, baselineDelay) {
 		m.roundTripDelay, m.computedAt = m.computeRoundTripDelay(now), now
 	}
-	return min(max(m.local.getDelay(now)-usualDelay, m.roundTripDelay, 0), maxDelay)
+	return min(max(m.local.getDelay(now)-baselineDelay, m.roundTripDelay, 0), maxDelay)
 }
 
 // GetRetryDelay returns what a request waits in addition if it repeats or replaces an unanswered or refused
 // one. It is zero unless the processor is busy: another path may avoid a full uplink, but not a full processor.
 func (m *Meter) GetRetryDelay(now time.Duration) time.Duration {
-	return min(retryDelayFactor*max(m.local.getDelay(now)-usualDelay, 0), maxRetryDelay)
+	return min(retryDelayFactor*max(m.local.getDelay(now)-baselineDelay, 0), maxRetryDelay)
 }
 
 // IsProcessorBusy reports whether recent datagrams have waited for the processor.
-func (m *Meter) IsProcessorBusy(now time.Duration) bool { return m.local.getDelay(now) > usualDelay }
+func (m *Meter) IsProcessorBusy(now time.Duration) bool { return m.local.getDelay(now) > baselineDelay }
 
 // computeRoundTripDelay separates the delay that all round trips share, such as the queue of a
 // household's upload, from the part that varies. A Reply wait includes the first only once.
@@ -83,7 +83,7 @@ func (m *Meter) computeRoundTripDelay(now time.Duration) time.Duration {
 	delays := make([]time.Duration, 0, maxPeerCount)
 	for _, s := range slices.Backward(m.roundTrips) {
 		if len(delays) < minPeerCount || env.IsRecent(s.takenAt, now, sampleLifetime) {
-			delays = append(delays, max(s.getDelay(now)-usualDelay, 0))
+			delays = append(delays, max(s.getDelay(now)-baselineDelay, 0))
 		}
 	}
 	if len(delays) < minSampleCount {
@@ -94,7 +94,7 @@ func (m *Meter) computeRoundTripDelay(now time.Duration) time.Duration {
 	median := delays[lastIndex/2]
 	// A minority can move one quartile, but not both. For an exponential distribution, the result is the mean.
 	spread := min(median-delays[lastIndex/4], delays[lastIndex*3/4]-median)
-	return (median+min(median, usualDelay))/time.Duration(Reply) + spread*2
+	return (median+min(median, baselineDelay))/time.Duration(Reply) + spread*2
 }
 
 func (s sample) getDelay(now time.Duration) time.Duration {

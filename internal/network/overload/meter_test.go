@@ -71,7 +71,7 @@ func TestRetryDelayFollowsOnlyTheProcessor(t *testing.T) {
 	var m Meter
 	for peer := range uint64(maxPeerCount) {
 		m.AddRoundTrip(testTime, peer, time.Second)
-		m.AddLocalDelay(testTime, usualDelay)
+		m.AddLocalDelay(testTime, baselineDelay)
 	}
 	assert.Zero(t, m.GetRetryDelay(testTime))
 	for range 100 {

@@ -122,7 +122,8 @@ func (q *Queue[T]) Peek() *Entry[T] {
 func (q *Queue[T]) Remove(entry *Entry[T], isSent bool) {
 	f := entry.flow
 	entry.flow = nil
-	if q.countBytes(f, -entry.size); f.byteCount == 0 {
+	q.countBytes(f, -entry.size)
+	if f.byteCount == 0 {
 		f.first, f.last = nil, nil
 	}
 	if isSent {

@@ -19,7 +19,7 @@ func (t *Endpoint) sealBundle(first *outgoing, now time.Duration) (datagram []by
 		size := next.frame.getSize()
 		// A frame of another class would exceed the share of that class.
 		isCompatible := next.address == first.address && next.transfer.flow.Class == first.transfer.flow.Class && next.padding == 0
-		if !isCompatible || first.getFrameSize()+bundledBytes+size+len(frames)*bundleOverhead > narrowFrameSize {
+		if !isCompatible || first.getFrameSize()+bundledBytes+size+len(frames)*bundleOverhead > lowMTUFrameSize {
 			break
 		}
 		if t.dequeueEntry(entry, now) {
@@ -50,8 +50,8 @@ func (t *Endpoint) sealBundle(first *outgoing, now time.Duration) (datagram []by
 func (t *Endpoint) sealFrames(peer, hop *link, form packet.Form, frames ...frame) []byte {
 	h := packet.Header{Form: form, Sender: peer.endpoint.self, LinkID: peer.keys.LinkID, Exchange: frames[0].exchange}
 	t.plaintext = appendFrames(t.plaintext[:0], h.Exchange, frames)
-	if (t.hasNarrowPath(peer) || t.hasNarrowPath(hop)) && len(t.plaintext) < fragmentSize {
-		t.plaintext = slices.Insert(t.plaintext, 0, byte(kindNarrow|flagLength), 0)
+	if (t.hasLowMTU(peer) || t.hasLowMTU(hop)) && len(t.plaintext) < fragmentSize {
+		t.plaintext = slices.Insert(t.plaintext, 0, byte(kindLowMTU|flagLength), 0)
 	}
 	return peer.endpoint.sealer.Seal(&peer.keys, &h, t.plaintext)
 }

@@ -130,7 +130,8 @@ func (t *Endpoint) prepareCall(c *call, m message.Message) (err error) {
 		c.cause.assignFlow(c.request)
 	}
 	if !t.isLocalID(c.contact.ID) {
-		if c.peer = t.links.open(c.contact.ID); c.peer == nil {
+		c.peer = t.links.open(c.contact.ID)
+		if c.peer == nil {
 			return ErrInvalidPeer
 		}
 	}
@@ -166,7 +167,7 @@ func (t *Endpoint) transmitRequest(c *call) {
 		return
 	}
 	t.dropFailedWideReplies(c)
-	c.request.isWide = t.shouldAskForWideFragments(c)
+	c.request.isWide = t.shouldRequestFullFragments(c)
 	via, selected := c.choosePath(), allFragments
 	if c.attemptCount > 0 {
 		selected, c.request.longHeader = c.request.selectLastFragment(t.applyMTU(c.peer, via)), true

@@ -18,19 +18,19 @@ var ephemeralOptions = rpc.CallOptions{UsesEphemeralKey: true}
 func TestReplyUnderTheStoredKeyAnswersNoEphemeralCall(t *testing.T) {
 	for _, form := range []packet.Form{packet.FormLong, packet.FormShort, packet.FormResponse} {
 		n := newTestNetwork(t, 1)
-		victim, server := n.addPeer(0), n.addPeer(0)
-		require.NoError(t, n.runCall(victim, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err)
-		stolen := server.links.find(victim.Self())
+		target, server := n.addPeer(0), n.addPeer(0)
+		require.NoError(t, n.runCall(target, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err)
+		stolen := server.links.find(target.Self())
 		// The exchange of a call is in the cleartext of its request.
 		n.shouldDrop = func(sent virtual.Packet) bool {
-			if h, _ := packet.ParseHeader(sent.Payload); sent.From == victim.host.Address() {
+			if h, _ := packet.ParseHeader(sent.Payload); sent.From == target.host.Address() {
 				forged := server.sealFrames(stolen, stolen, form, frame{kind: kindReply, exchange: h.Exchange, payload: message.Encode(&message.Pong{})})
 				n.Deliver(time.Millisecond, virtual.Packet{From: sent.To, To: sent.From, Payload: forged})
 			}
 			return true
 		}
-		require.NoError(t, n.runCall(victim, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err, "the forgery is valid for the stored key")
-		require.ErrorIs(t, n.runCall(victim, server.getContact(), &message.Ping{}, ephemeralOptions).err, rpc.ErrTimeout, "form %#x", form)
+		require.NoError(t, n.runCall(target, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err, "the forgery is valid for the stored key")
+		require.ErrorIs(t, n.runCall(target, server.getContact(), &message.Ping{}, ephemeralOptions).err, rpc.ErrTimeout, "form %#x", form)
 	}
 }
 
@@ -50,16 +50,16 @@ func TestLocalEphemeralCallHasTheVoteKeyOfItsSender(t *testing.T) {
 
 func TestBothKeysExchangeFragmentsOnEveryPath(t *testing.T) {
 	n := newTestNetwork(t, 1)
-	relay, hidden, other := n.addPeer(5000), n.addPeer(5000), n.addPeer(5000)
-	n.filterUnsolicited(hidden)
-	hidden.Send(relay.getContact(), &message.Heartbeat{})
+	relay, behindNAT, other := n.addPeer(5000), n.addPeer(5000), n.addPeer(5000)
+	n.filterUnsolicited(behindNAT)
+	behindNAT.Send(relay.getContact(), &message.Heartbeat{})
 	n.RunFor(time.Second)
 	n.lossShare = 0.05
-	hiddenContact := ring.Contact{ID: hidden.Self(), Relays: []ring.Contact{relay.getContact()}}
+	natContact := ring.Contact{ID: behindNAT.Self(), Relays: []ring.Contact{relay.getContact()}}
 	for _, pair := range []struct {
 		caller *testPeer
 		callee ring.Contact
-	}{{relay, hiddenContact}, {other, hiddenContact}, {other, relay.getContact()}, {hidden, relay.getContact()}} {
+	}{{relay, natContact}, {other, natContact}, {other, relay.getContact()}, {behindNAT, relay.getContact()}} {
 		for _, options := range []rpc.CallOptions{ephemeralOptions, {}, ephemeralOptions} {
 			result := n.runCall(pair.caller, pair.callee, newPayload(3000), options)
 			require.NoError(t, result.err)

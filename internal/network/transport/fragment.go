@@ -21,7 +21,7 @@ const (
 	envelopeSize = frameHeaderSize + packet.IDSize + packet.MaxOverhead
 	// fragmentSize lets a fragment fit a relay envelope, so that a message can change its path.
 	fragmentSize     = maxDirectPayload - envelopeSize - fragmentHeaderSize
-	maxFragmentCount = (rpc.MaxMessageSize + narrowFragmentSize - 1) / narrowFragmentSize
+	maxFragmentCount = (rpc.MaxMessageSize + lowMTUFragmentSize - 1) / lowMTUFragmentSize
 
 	maxRequestAssemblyBytes = 1 << 20
 	maxReplyAssemblyBytes   = 2 << 20
@@ -89,7 +89,7 @@ func (x *transfer) isStateTransfer() bool {
 
 // countFragments returns 1 if a message of size bytes needs no fragmentation on via.
 func countFragments(size int, via path) int {
-	if via.relay == nil && !via.isNarrow && size <= maxDirectPayload {
+	if via.relay == nil && !via.isLowMTU && size <= maxDirectPayload {
 		return 1
 	}
 	return max(1, (size+via.getFragmentSize()-1)/via.getFragmentSize())

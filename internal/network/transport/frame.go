@@ -26,8 +26,8 @@ const (
 	// kindEcho returns a cookie that the receiver has offered.
 	kindEcho
 	kindPadding
-	// kindNarrow asks for datagrams with narrow fragments.
-	kindNarrow
+	// kindLowMTU asks for datagrams with narrow fragments.
+	kindLowMTU
 	// kindDelayedReply is the encoding of a kindReply with an argument.
 	kindDelayedReply
 )

@@ -86,7 +86,7 @@ func TestSlowNetworkGetsHardlyMoreDatagrams(t *testing.T) {
 		n.RunFor(5 * time.Minute)
 		return len(n.packets)
 	}
-	calmCount, slowCount := countDatagrams(0, 0), countDatagrams(2*time.Second, 0.3)
-	t.Logf("%d datagrams when calm, %d when slow", calmCount, slowCount)
-	require.Less(t, slowCount, calmCount*3/2)
+	idleCount, slowCount := countDatagrams(0, 0), countDatagrams(2*time.Second, 0.3)
+	t.Logf("%d datagrams when calm, %d when slow", idleCount, slowCount)
+	require.Less(t, slowCount, idleCount*3/2)
 }

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// narrowFragmentSize keeps datagrams under 720 bytes on a path that drops full ones.
-	narrowFragmentSize = fragmentSize / 2
-	narrowFrameSize    = maxFrameSize - fragmentSize + narrowFragmentSize
+	// lowMTUFragmentSize keeps datagrams under 720 bytes on a path that drops full ones.
+	lowMTUFragmentSize = fragmentSize / 2
+	lowMTUFrameSize    = maxFrameSize - fragmentSize + lowMTUFragmentSize
 	// mtuLifetime is the validity of the result of a test of a path.
 	mtuLifetime = 10 * time.Minute
 )
@@ -42,16 +42,16 @@ type localMTU struct {
 	// wideFailureCount counts the replies that lost all wide fragments since the latest one arrived.
 	wideFailureCount int
 	wideFailedAt     time.Duration
-	// isNarrow is the argument of SetNarrowCondition, or nil.
-	isNarrow func() bool
+	// isLowMTU is the argument of SetLowMTUCondition, or nil.
+	isLowMTU func() bool
 }
 
-// SetNarrowCondition limits datagrams in both directions to narrow fragments while isNarrow returns true.
-func (t *Endpoint) SetNarrowCondition(isNarrow func() bool) { t.mtu.isNarrow = isNarrow }
+// SetLowMTUCondition limits datagrams in both directions to narrow fragments while isLowMTU returns true.
+func (t *Endpoint) SetLowMTUCondition(isLowMTU func() bool) { t.mtu.isLowMTU = isLowMTU }
 
-// hasNarrowPath reports whether local tests or the layer below show that full datagrams to or from peer do not fit.
-func (t *Endpoint) hasNarrowPath(peer *link) bool {
-	if t.mtu.isNarrow != nil && t.mtu.isNarrow() {
+// hasLowMTU reports whether local tests or the layer below show that full datagrams to or from peer do not fit.
+func (t *Endpoint) hasLowMTU(peer *link) bool {
+	if t.mtu.isLowMTU != nil && t.mtu.isLowMTU() {
 		return true
 	}
 	failedAt := peer.mtu.failedAt
@@ -63,15 +63,15 @@ func (t *Endpoint) hasNarrowPath(peer *link) bool {
 
 // getFrameLimit returns the space for frames in a datagram to peer.
 func (t *Endpoint) getFrameLimit(peer *link) int {
-	if peer.mtu.isRequested || t.hasNarrowPath(peer) {
-		return narrowFrameSize
+	if peer.mtu.isRequested || t.hasLowMTU(peer) {
+		return lowMTUFrameSize
 	}
 	return maxFrameSize
 }
 
-// applyMTU returns via with its current isNarrow.
+// applyMTU returns via with its current isLowMTU.
 func (t *Endpoint) applyMTU(peer *link, via path) path {
-	via.isNarrow = min(t.getFrameLimit(peer), t.getFrameLimit(via.getNextHop(peer))) < maxFrameSize
+	via.isLowMTU = min(t.getFrameLimit(peer), t.getFrameLimit(via.getNextHop(peer))) < maxFrameSize
 	return via
 }
 
@@ -122,7 +122,7 @@ func (t *Endpoint) isMTUSuspect(c *call) bool {
 	if isAccessWide && (c.options.Once || c.silenceCount+c.repairCount < 2) {
 		return false
 	}
-	isLarge := c.responded || max(len(c.request.payload), c.options.ReplySize) > narrowFragmentSize
+	isLarge := c.responded || max(len(c.request.payload), c.options.ReplySize) > lowMTUFragmentSize
 	return isLarge || c.silenceCount > 1 && !bytes.Equal(c.request.payload, encodedPing)
 }
 

@@ -101,6 +101,6 @@ func TestRandomLossKeepsFullDatagrams(t *testing.T) {
 			n.runCall(client, server.getContact(), &message.Ack{}, rpc.CallOptions{Once: true})
 		}
 		n.RunFor(time.Minute)
-		assert.False(t, client.hasNarrowPath(client.links.find(server.Self())))
+		assert.False(t, client.hasLowMTU(client.links.find(server.Self())))
 	}
 }

@@ -28,13 +28,13 @@ type path struct {
 	relay   *link
 	// isReturn marks an address that was read from an incoming datagram and so may be spoofed.
 	isReturn bool
-	// isNarrow is set by applyMTU.
-	isNarrow bool
+	// isLowMTU is set by applyMTU.
+	isLowMTU bool
 }
 
 func (p path) getFragmentSize() int {
-	if p.isNarrow {
-		return narrowFragmentSize
+	if p.isLowMTU {
+		return lowMTUFragmentSize
 	}
 	return fragmentSize
 }
@@ -81,8 +81,8 @@ func (l *pathList) add(p path) {
 // listDirectPaths returns the paths to peer that are expected to work without a relay.
 func (t *Endpoint) listDirectPaths(peer *link, contact ring.Contact) pathList {
 	paths, now := make(pathList, 0, 2), t.env.Now()
-	isDoubtful := len(contact.Relays) > 0 && (t.isRelayDue(peer) || peer.isBypassed(now))
-	isOwnClient := !isDoubtful && slices.ContainsFunc(contact.Relays, func(relay ring.Contact) bool { return relay.ID == t.primary.self })
+	isUnconfirmed := len(contact.Relays) > 0 && (t.isRelayDue(peer) || peer.isBypassed(now))
+	isOwnClient := !isUnconfirmed && slices.ContainsFunc(contact.Relays, func(relay ring.Contact) bool { return relay.ID == t.primary.self })
 	if isOwnClient || env.IsRecent(peer.addressSeenAt, now, pathLifetime) && !peer.isBypassed(now) {
 		paths.add(path{address: peer.address})
 	}
@@ -92,7 +92,7 @@ func (t *Endpoint) listDirectPaths(peer *link, contact ring.Contact) pathList {
 			paths.add(path{address: known.address})
 		}
 	}
-	if len(contact.Relays) == 0 || !contact.IsUnconfirmed && !isDoubtful {
+	if len(contact.Relays) == 0 || !contact.IsUnconfirmed && !isUnconfirmed {
 		paths.add(path{address: unmapAddress(contact.Address)})
 	}
 	return paths
@@ -122,7 +122,8 @@ func (t *Endpoint) rankSilence(relay *link) int {
 
 // listFirstPaths returns the paths for a first attempt. It omits the relays if it can, because each costs a key agreement.
 func (t *Endpoint) listFirstPaths(peer *link, contact ring.Contact) (paths pathList, isComplete bool) {
-	if paths = t.listDirectPaths(peer, contact); len(paths) > 0 {
+	paths = t.listDirectPaths(peer, contact)
+	if len(paths) > 0 {
 		return paths, false
 	}
 	return t.appendFallbackPaths(paths, peer, contact), true

@@ -84,7 +84,8 @@ func (t *Endpoint) probeBurst(sendBurst func()) {
 			if err == nil {
 				arrivals[index] = t.env.Now() - t.env.GetReceiveDelay()
 			}
-			if pendingCount--; pendingCount == 0 && c.request != nil {
+			pendingCount--
+			if pendingCount == 0 && c.request != nil {
 				handleResults()
 			}
 		}

@@ -52,7 +52,8 @@ func (t *Endpoint) recordRelayedDatagram(peer *link, via path) {
 	if env.IsRecent(peer.addressSeenAt, now, minPunchInterval) || env.IsRecent(max(state.requestedAt, state.probedAt), now, minPunchInterval) {
 		return
 	}
-	if state.datagramCount++; state.datagramCount >= punchThreshold<<(2*state.failureCount) {
+	state.datagramCount++
+	if state.datagramCount >= punchThreshold<<(2*state.failureCount) {
 		state.datagramCount, state.failureCount, state.requestedAt = 0, min(state.failureCount+1, maxPunchBackoff), now
 		t.Send(ring.Contact{ID: via.relay.id}, &message.IntroductionRequest{Target: peer.id})
 	}

@@ -69,7 +69,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 	t.failureCount = 0
 	peer = t.links.retain(peer)
 	peer.lastReceived, peer.knewLinkAt, peer.failureCount = now, now, 0
-	peer.mtu.isRequested = frames[0].kind == kindNarrow
+	peer.mtu.isRequested = frames[0].kind == kindLowMTU
 	if len(datagram) >= packet.MaxSize-frameHeaderSize {
 		t.mtu.failureCount, t.mtu.fullArrivedAt = 0, now
 	}
@@ -116,14 +116,16 @@ func (t *Endpoint) findSender(from netip.AddrPort, h *packet.Header) (peer *link
 		t.measureLateReply(h.Exchange)
 		return nil, dropLateReply
 	case h.Form == packet.FormShort:
-		if peer = t.links.byLinkID[h.LinkID]; peer == nil {
+		peer = t.links.byLinkID[h.LinkID]
+		if peer == nil {
 			t.answerStatelessly(from, nameRepair, packet.Header{Form: packet.FormReset, LinkID: h.LinkID, Exchange: h.Exchange})
 		}
 		return peer, dropUnknownLink
 	case t.isLocalID(h.Sender):
 		return nil, dropForged
 	}
-	if peer = t.links.find(h.Sender); peer != nil || !t.limits.admitUnknownSender(from) {
+	peer = t.links.find(h.Sender)
+	if peer != nil || !t.limits.admitUnknownSender(from) {
 		return peer, dropRateLimit
 	}
 	return t.links.derive(h.Sender), dropForged
@@ -165,7 +167,7 @@ func (t *Endpoint) dispatchFrame(in *incoming) (dropReason string) {
 		t.handleForwarded(in)
 	case kindOffer:
 		t.answerChallenge(in)
-	case kindEcho, kindPadding, kindNarrow:
+	case kindEcho, kindPadding, kindLowMTU:
 	}
 	return ""
 }

@@ -45,7 +45,8 @@ func (s *servedRequest) Admit(work overload.Work) bool {
 
 // assignFlow charges x, a reply or a call on behalf of s, to the share of the requester.
 func (s *servedRequest) assignFlow(x *transfer) {
-	if x.isAdmitted = s.isAdmitted; s.isAdmitted {
+	x.isAdmitted = s.isAdmitted
+	if s.isAdmitted {
 		x.flow.Class = s.class
 	}
 	x.flow = getRemoteFlow(x.flow.Class, s.source)

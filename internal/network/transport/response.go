@@ -141,7 +141,8 @@ func (t *Endpoint) handleMissing(in *incoming) {
 	c := in.call
 	t.recordResponse(in)
 	if c.request.queuedCount == 0 && c.repairCount < maxRequestRepairs && c.attemptCount > 0 {
-		if c.repairCount++; c.repairCount > 1 {
+		c.repairCount++
+		if c.repairCount > 1 {
 			t.testMTU(c)
 		}
 		c.silenceCount = 0

@@ -57,7 +57,7 @@ func TestAlteredOrForeignDatagramsAreDropped(t *testing.T) {
 }
 
 func TestSpoofedSourceGetsAtMostThreeTimesItsBytes(t *testing.T) {
-	victim := virtual.MakeAddress(99)
+	target := virtual.MakeAddress(99)
 	for _, replySize := range []int{1, 100, 1000, 5000, 90_000} {
 		for _, expectedSize := range []int{0, 200, 5000} {
 			n := newTestNetwork(t, 1)
@@ -69,7 +69,7 @@ func TestSpoofedSourceGetsAtMostThreeTimesItsBytes(t *testing.T) {
 			client, receivedBytes := n.restartPeer(client, 0), 0
 			n.shouldDrop = func(packet virtual.Packet) bool {
 				if packet.To == server.host.Address() {
-					packet.From, receivedBytes = victim, receivedBytes+len(packet.Payload)
+					packet.From, receivedBytes = target, receivedBytes+len(packet.Payload)
 					n.Deliver(testRTT, packet)
 				}
 				return true
@@ -80,7 +80,7 @@ func TestSpoofedSourceGetsAtMostThreeTimesItsBytes(t *testing.T) {
 				server.requests[0].Reply(newPayload(replySize))
 				n.RunFor(time.Second)
 			}
-			sentBytes, datagramCount := n.sumTraffic(server.host.Address(), victim)
+			sentBytes, datagramCount := n.sumTraffic(server.host.Address(), target)
 			assert.Positive(t, sentBytes)
 			assert.LessOrEqual(t, sentBytes+datagramCount*ipv4Overhead, 3*receivedBytes)
 			assert.Equal(t, client.host.Address(), server.GetLink(client.Self()).Address)

@@ -22,7 +22,7 @@ func (t *Endpoint) handleRequest(in *incoming) {
 	if replies, found := t.sentReplies.get(exchangeKey{in.peer.id, in.exchange}); found {
 		// The caller has no fragment yet. The last one makes it fetch the others.
 		latest := replies[len(replies)-1]
-		latest.isWide = latest.isWide && in.asksForWideFragments()
+		latest.isWide = latest.isWide && in.requestsFullFragments()
 		t.resendFragments(in, latest, latest.selectLastFragment(t.applyMTU(in.peer, in.via)))
 		return
 	}
@@ -62,7 +62,7 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 	}
 	now := t.env.Now()
 	s := &servedRequest{
-		endpoint: t, peer: in.peer, via: in.via, exchange: in.exchange, isWide: in.asksForWideFragments(),
+		endpoint: t, peer: in.peer, via: in.via, exchange: in.exchange, isWide: in.requestsFullFragments(),
 		handledAt: now, deadline: in.getDeadline(now - t.env.GetReceiveDelay()), source: t.limits.hashSource(in.via.address),
 	}
 	if _, isPing := m.(*message.Ping); isPing {
@@ -119,7 +119,8 @@ func (s *servedRequest) sendReply(m message.Message) {
 	reply.argument = encodeHandlingTime(t.env.Now() - s.handledAt)
 	reply.deadline, reply.isWide = s.deadline, s.isWide && t.uplink.pacer.IsUplinkFast()
 	// A late reply can outlive the cached links of its request.
-	if peer = t.links.retain(peer); via.relay != nil {
+	peer = t.links.retain(peer)
+	if via.relay != nil {
 		via.relay = t.links.retain(via.relay)
 	}
 	if !t.sendTransfer(peer, via, reply, allFragments) {

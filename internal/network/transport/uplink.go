@@ -152,7 +152,8 @@ func (t *Endpoint) Flush() {
 		t.sendBurst()
 	}
 	u.stopTimer.Stop()
-	if u.stopTimer = nil; !u.queue.IsEmpty() {
+	u.stopTimer = nil
+	if !u.queue.IsEmpty() {
 		t.scheduleFlush()
 	}
 }

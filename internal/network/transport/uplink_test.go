@@ -164,7 +164,8 @@ func TestSmallMessagesForOnePeerShareADatagram(t *testing.T) {
 		n := newTestNetwork(t, 1)
 		client, server, replyCount := n.addPeer(0), n.addPeer(20), 0
 		n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{})
-		if n.packets = nil; hasRestarted {
+		n.packets = nil
+		if hasRestarted {
 			n.restartPeer(server, 20)
 		}
 		var cancels []env.Cancel

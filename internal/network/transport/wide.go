@@ -16,12 +16,12 @@ const wideDigestFlag = 1
 
 var wideFragmentSize = packet.MaxWideSize - packet.FormResponse.GetOverhead() - 2*cookieFrameSize - frameHeaderSize - fragmentHeaderSize
 
-func (f *frame) asksForWideFragments() bool {
+func (f *frame) requestsFullFragments() bool {
 	return f.kind == kindRequest && f.poll && !f.isFragment()
 }
 
 func (x *transfer) hasWideFragments(via path) bool {
-	return x.isWide && x.kind == kindReply && via.relay == nil && !via.isNarrow && len(x.payload) > maxDirectPayload
+	return x.isWide && x.kind == kindReply && via.relay == nil && !via.isLowMTU && len(x.payload) > maxDirectPayload
 }
 
 // getDigest returns the digest in the header of each fragment of x on via.
@@ -32,8 +32,8 @@ func (x *transfer) getDigest(via path) uint32 {
 	return x.digest
 }
 
-// shouldAskForWideFragments reports whether the next attempt of c may get them. Failures on two paths in a row indicate the local access link.
-func (t *Endpoint) shouldAskForWideFragments(c *call) bool {
+// shouldRequestFullFragments reports whether the next attempt of c may get them. Failures on two paths in a row indicate the local access link.
+func (t *Endpoint) shouldRequestFullFragments(c *call) bool {
 	failedAt := c.peer.mtu.wideFailedAt
 	if t.mtu.wideFailureCount > 1 {
 		failedAt = t.mtu.wideFailedAt

@@ -100,7 +100,8 @@ func (p *testProcess) ping(targets ...*testProcess) (observed []netip.AddrPort) 
 	pendingCount := len(targets)
 	for _, target := range targets {
 		rpc.Call(p.transport, target.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: 10 * time.Second}, func(pong *message.Pong, err error) {
-			if pendingCount--; err == nil {
+			pendingCount--
+			if err == nil {
 				observed = append(observed, pong.Observed)
 			}
 		})
@@ -130,7 +131,8 @@ func (p *testProcess) Dial(address netip.AddrPort, handler env.StreamHandler) en
 		listener.host.After(p.network.getStreamDelay(), func() {
 			dialer.other = &testStream{network: p.network, host: listener.host, other: dialer}
 			dialer.other.notifyOther(env.StreamHandler.HandleOpen)
-			if dialer.other.handler = listener.accept(source, dialer.other); dialer.other.handler == nil {
+			dialer.other.handler = listener.accept(source, dialer.other)
+			if dialer.other.handler == nil {
 				dialer.other.Close()
 			}
 		})

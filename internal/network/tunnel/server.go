@@ -116,7 +116,8 @@ func (i *incomingStream) HandleClose() {
 	delete(i.byRemote, i.remote)
 	delete(i.byCircuit, i.circuit)
 	source := ratelimit.GetSource(i.remote)
-	if i.sourceCounts[source]--; i.sourceCounts[source] == 0 {
+	i.sourceCounts[source]--
+	if i.sourceCounts[source] == 0 {
 		delete(i.sourceCounts, source)
 	}
 }

@@ -56,8 +56,8 @@ type Endpoint interface {
 	QueueDatagram(to netip.AddrPort, datagram []byte, requester netip.AddrPort)
 	// ChargeOverhead counts byteCount bytes against the upload limit.
 	ChargeOverhead(byteCount int)
-	// SetNarrowCondition makes both ends leave space for an envelope while isNarrow returns true.
-	SetNarrowCondition(isNarrow func() bool)
+	// SetLowMTUCondition makes both ends leave space for an envelope while isLowMTU returns true.
+	SetLowMTUCondition(isLowMTU func() bool)
 }
 
 // Options configure a Tunnel.
@@ -99,7 +99,7 @@ func New(options Options) *Tunnel {
 // Attach sets the transport, and starts to accept streams.
 func (t *Tunnel) Attach(endpoint Endpoint) {
 	t.endpoint = endpoint
-	endpoint.SetNarrowCondition(t.isForwardedOverIPv6)
+	endpoint.SetLowMTUCondition(t.isForwardedOverIPv6)
 	if t.options.Streams != nil && t.options.Role != RoleClient {
 		t.options.Streams.Listen(t.server.accept)
 	}
