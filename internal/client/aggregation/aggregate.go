@@ -63,6 +63,8 @@ type batcherKey struct {
 // batcher serves the requests for one key in one tier.
 type batcher struct {
 	queue *nonceQueue
+	// upstream is nil for a root.
+	upstream *upstream
 	// answered is the latest attestation that was passed on, and recipients are its receivers.
 	answered   *message.Attestation
 	recipients []identity.ID
@@ -88,7 +90,8 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	if !request.Address.IsValid() && !request.IsLocal {
 		return
 	}
-	if !request.Admit(overload.Work{Class: overload.ClassRead}) {
+	// A congested link would delay even a refusal beyond the timeout of the requester.
+	if a.client.transport.IsLinkCongested() || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		return
 	}
 	maxBacklog := maxReaderToLeafBacklog
@@ -104,6 +107,9 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 		return
 	}
 	b := a.openBatcher(batcherKey{m.Key, m.Tier == message.TierRoot})
+	if m.Tier == message.TierLeaf {
+		b.upstream.servesLastTier = true
+	}
 	switch {
 	case isBlob(b.queue.held):
 		a.chargeBytes(attestationSize/2 + len(b.queue.held.Value))
@@ -114,7 +120,7 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	default:
 		a.chargeBytes(attestationSize)
 		a.chargeSource(request, attestationSize)
-		ack, memberCount := &message.AttestAck{}, ring.MaxGroupSize
+		ack, memberCount := &message.AttestAck{DelayMillis: message.ToMillis(b.queue.interval + b.queue.fetchTime)}, ring.MaxGroupSize
 		if home := a.client.router.FindRoute(m.Key); home != nil {
 			ack.Ref, memberCount = home.Config.Ref, home.Config.Size()
 		}
@@ -169,17 +175,17 @@ func (a *aggregator) chargeSource(request *rpc.Request, byteCount int) {
 func (a *aggregator) openBatcher(id batcherKey) *batcher {
 	b, found := a.batchers.Get(id)
 	if !found {
-		b = &batcher{queue: a.newQueue(id)}
+		b = a.newBatcher(id)
 		a.batchers.Add(id, b)
 	}
 	return b
 }
 
-func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
+func (a *aggregator) newBatcher(id batcherKey) *batcher {
 	if !id.isRoot {
 		u := a.client.newUpstream(id.key, leafInterval)
 		u.isLeaf, u.usesDirectory = true, true
-		return u.queue
+		return &batcher{queue: u.queue, upstream: u}
 	}
 	q := &nonceQueue{client: a.client, key: id.key, interval: rootInterval}
 	q.fetch = func(root ring.Hash, onDone func(attested)) env.Cancel {
@@ -188,9 +194,9 @@ func (a *aggregator) newQueue(id batcherKey) *nonceQueue {
 			return a.client.router.Await(id.key, routing.SearchOptions{}, func(*routing.Route) { q.scheduleBatch(0) })
 		}
 		a.chargeBytes(home.Config.Size() * signRequestSize)
-		return a.client.collectAttestation(home, id.key, root, q.held, onDone)
+		return a.client.collectAttestation(home, root, q, onDone)
 	}
-	return q
+	return &batcher{queue: q}
 }
 
 // sendAttestation answers request, whose nonce has path within its batch. A sender's newest

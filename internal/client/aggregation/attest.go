@@ -116,7 +116,8 @@ func (x *attestCall) handleAcceptance(ack *message.AttestAck) {
 		return
 	}
 	x.isAccepted = true
-	x.setTimeout(estimateBatchDelay(x.to.tier) + x.upstream.queue.client.transport.GetLink(x.to.ID).RTT/2)
+	usual := estimateBatchDelay(x.to.tier)
+	x.setTimeout(min(max(message.FromMillis(ack.DelayMillis), usual), 2*usual) + x.upstream.queue.client.transport.GetLink(x.to.ID).RTT/2)
 	switch home := x.upstream.queue.client.router.FindRoute(x.upstream.queue.key); {
 	case !x.upstream.isFetching && (home == nil || home.Config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
 		x.upstream.isFetching = true

@@ -18,7 +18,7 @@ import (
 const (
 	// signRequestSize is the approximate size of one SignRequest on the wire, in bytes.
 	signRequestSize = 140
-	// signRetryDelay is the time after which the members without a useful vote are asked once more.
+	// signRetryDelay is the shortest time after which the members without a useful vote are asked once more.
 	signRetryDelay = 400 * time.Millisecond
 	// Of the members whose vote needs a newer record or configuration, one in sourceStep is asked for it.
 	sourceStep = 6
@@ -51,10 +51,11 @@ type collection struct {
 	cleanups                          []env.Cancel
 }
 
-// collectAttestation passes an attestation of key that covers root to onDone, unless the members
-// of target fail to give one in two attempts. held is a verified, unpruned record or nil.
-func (c *Client) collectAttestation(target *routing.Route, key keyspace.Key, root ring.Hash, held *record.Record, onDone func(attested)) env.Cancel {
-	x := &collection{client: c, target: target, key: key, root: root, onDone: onDone}
+// collectAttestation passes an attestation of the key of q that covers root to onDone, unless the members
+// of target fail to give one in two attempts.
+func (c *Client) collectAttestation(target *routing.Route, root ring.Hash, q *nonceQueue, onDone func(attested)) env.Cancel {
+	held := q.held
+	x := &collection{client: c, target: target, key: q.key, root: root, onDone: onDone}
 	x.held.Add(held)
 	if held != nil {
 		// These votes also show that a newer version with a later expiry is live.
@@ -63,7 +64,7 @@ func (c *Client) collectAttestation(target *routing.Route, key keyspace.Key, roo
 	for slot := range target.Config.Members {
 		x.askMember(slot, false)
 	}
-	x.cleanups = append(x.cleanups, c.env.After(signRetryDelay, x.askAgain))
+	x.cleanups = append(x.cleanups, c.env.After(max(signRetryDelay, rpc.AddTimeoutMargin(q.fetchTime)), x.askAgain))
 	return x.stop
 }
 

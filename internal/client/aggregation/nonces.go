@@ -1,6 +1,7 @@
 package aggregation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type nonceQueue struct {
 	fetch func(root ring.Hash, onDone func(attested)) env.Cancel
 	// held is the newest verified, unpruned record, or nil.
 	held *record.Record
+	// fetchTime is a moving average of the time that fetch takes. A quorum that needs congested members doubles it.
+	fetchTime time.Duration
 
 	pending []*pendingNonce
 	batches []*nonceBatch
@@ -77,7 +80,10 @@ func (q *nonceQueue) startBatch() {
 	}
 	root, paths := buildNonceTree(leaves)
 	q.batches = append(q.batches, batch)
+	startedAt := q.client.env.Now()
 	batch.cancel = q.fetch(root, func(result attested) {
+		elapsed := q.client.env.Now() - startedAt
+		q.fetchTime = (cmp.Or(q.fetchTime, elapsed)*3 + elapsed) / 4
 		if r := result.record; getVersion(r).Compare(getVersion(q.held)) > 0 && !r.Pruned {
 			q.held = r
 		}

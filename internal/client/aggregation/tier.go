@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// rootGroupCount groups hold the roots that leaves ask. One root serves about six leaves.
+	// rootGroupCount groups hold the roots. One root serves about six leaves, so the inner leaves ask only half of them.
 	rootGroupCount = 4
 	// maxAggregatorDraws limits the draws for one sample.
 	maxAggregatorDraws = 16

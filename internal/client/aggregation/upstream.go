@@ -43,7 +43,7 @@ type aggregatorContact struct {
 type upstream struct {
 	queue *nonceQueue
 	// isLeaf is set for the queue of a leaf, which asks one root at a time.
-	isLeaf bool
+	isLeaf, servesLastTier bool
 	// hintedTier is the tier of the first hint, and minTier the deepest one to which refusals or the hints of a crowd have led.
 	hintedTier, minTier message.Tier
 	// refusalCounts counts the refusals in each tier that has a successor.
@@ -117,6 +117,9 @@ func (u *upstream) chooseAggregator() (aggregatorContact, bool) {
 	candidates := pool{u.queue.client, u.queue.key, tier, readerGroupCounts[tier]}
 	if u.isLeaf {
 		candidates.groupCount = rootGroupCount
+		if !u.servesLastTier {
+			candidates.groupCount /= 2
+		}
 	}
 	sample := candidates.sampleAggregators(aggregatorSampleCount, u.isUnused)
 	if len(sample) == 0 {

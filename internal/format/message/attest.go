@@ -88,10 +88,15 @@ func (m *AttestRequest) Code(c *wire.Codec) {
 type AttestAck struct {
 	// Ref is the newest configuration of the key that the aggregator holds, or zero.
 	Ref ring.Ref
+	// DelayMillis is the time within which the sender has recently answered, or zero.
+	DelayMillis uint16
 }
 
 // Code implements wire.Value.
-func (m *AttestAck) Code(c *wire.Codec) { m.Ref.Code(c) }
+func (m *AttestAck) Code(c *wire.Codec) {
+	m.Ref.Code(c)
+	wire.Uint(c, &m.DelayMillis)
+}
 
 // SignedVoteSet is one vote that several members signed. Signatures are in slot order.
 type SignedVoteSet struct {
