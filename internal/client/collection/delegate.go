@@ -341,11 +341,16 @@ func (c *Collector) estimateSlack() time.Duration {
 // four keep that out of the p99.
 func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	collector, previous := c.collector, c.delegate.latest
+	readCount := collector.readCount
+	if collector.bursts.isPacing() {
+		// The reads of one group share their entries.
+		readCount = min(readCount, 1<<collector.router.EstimateDepth())
+	}
 	isFailing := c.target != nil && collector.hasFailedRecently(c.target.Route)
 	switch {
-	case collector.hasLinkDelay() && !isBusy && collector.readCount <= smallBurst && (isFailing || leadsItself):
+	case collector.hasLinkDelay() && !isBusy && readCount <= smallBurst && (isFailing || leadsItself):
 		return 2
-	case isBusy || collector.readCount > largeBurst && (previous == nil || previous.countRefusals() > 0) || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
+	case isBusy || readCount > largeBurst && (previous == nil || previous.countRefusals() > 0) || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
 		return 1
 	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
 		// The entries are not the cause.
@@ -353,7 +358,7 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	case c.target != nil && c.target.Route.HasRelayedMonitors():
 		// Each entry costs the relays about as much as the round.
 		return 2
-	case leadsItself || collector.readCount > smallBurst || collector.isCongested():
+	case leadsItself || readCount > smallBurst || collector.isCongested():
 		return 2
 	case collector.env.GetProcessorUtilization() > busyUtilization:
 		return 3

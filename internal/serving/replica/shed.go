@@ -16,6 +16,8 @@ const (
 	voteSize, signedVoteSize, sharedReadSize = 100, 190, 1000
 	// delegatedWeight is the number of direct reads that one shared read counts as in tierRates.
 	delegatedWeight = 3
+	// congestedCost divides the reads of one key that a group serves while its rounds wait for congested links.
+	congestedCost = 8
 	// A direct read of a hot key is shed while hotUploadRate has a backlog of maxVoteBacklog. A shared
 	// read may follow one that was served, and has maxForwardBacklog.
 	maxVoteBacklog, maxForwardBacklog = 100 * time.Millisecond, 300 * time.Millisecond
@@ -56,9 +58,9 @@ func (m *readMeter) countRead(key keyspace.Key, now time.Duration) bool {
 }
 
 // admitRead charges a read of a hot key to hotUploadRate, unless that is used up.
-func (m *readMeter) admitRead(isShared bool, now time.Duration) bool {
+func (m *readMeter) admitRead(isShared bool, cost int, now time.Duration) bool {
 	if isShared {
-		return m.chargeUpload(sharedReadSize, maxForwardBacklog, now)
+		return m.chargeUpload(cost*sharedReadSize, maxForwardBacklog, now)
 	}
 	return m.chargeUpload(voteSize, maxVoteBacklog, now)
 }
@@ -85,13 +87,16 @@ func (m *readMeter) chooseTier(weight int, now time.Duration) (chosen message.Ti
 }
 
 // shedHotRead reports whether to leave a read of key unserved, and then points its sender to the
-// aggregators. A member serves the reads that cost no upload.
-func (v *Replica) shedHotRead(request *rpc.Request, key keyspace.Key, isFallback, isShared bool) bool {
+// aggregators. A member serves the reads that cost no upload. The read counts cost times.
+func (v *Replica) shedHotRead(request *rpc.Request, key keyspace.Key, isFallback, isShared bool, cost int) bool {
 	m, now := &v.reads, v.env.Now()
+	for range cost - 1 {
+		m.countRead(key, now)
+	}
 	if !m.countRead(key, now) || request.IsLocal && !isShared || m.buildHint == nil {
 		return false
 	}
-	if v.transport.GetQueueDelay() <= minShedDelay && (isFallback || m.admitRead(isShared, now)) {
+	if v.transport.GetQueueDelay() <= minShedDelay && (isFallback || m.admitRead(isShared, cost, now)) {
 		return false
 	}
 	weight, count := 1, 1
@@ -110,7 +115,11 @@ func (v *Replica) shedHotRead(request *rpc.Request, key keyspace.Key, isFallback
 }
 
 // ShedSharedRead reports whether to leave m unserved, and then points its sender to the aggregators. Those answer
-// neither several keys nor questions about the clock.
-func (v *Replica) ShedSharedRead(request *rpc.Request, m *message.SharedRead) bool {
-	return len(m.Keys) == 1 && m.Deadline == 0 && v.shedHotRead(request, m.Keys[0], m.IsFallback, true)
+// neither several keys nor questions about the clock. isCongested says that the rounds of the group wait for congested links.
+func (v *Replica) ShedSharedRead(request *rpc.Request, m *message.SharedRead, isCongested bool) bool {
+	cost := 1
+	if isCongested {
+		cost = congestedCost
+	}
+	return len(m.Keys) == 1 && m.Deadline == 0 && v.shedHotRead(request, m.Keys[0], m.IsFallback, true, cost)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
@@ -21,6 +22,8 @@ const (
 	maxReplyValues = 32 << 10
 	// maxClients limits the requests that wait for one read. A client sends one, but anyone can replay it.
 	maxClients = 3
+	// congestedRoundTime exceeds the rounds that need no member on a congested link.
+	congestedRoundTime = 500 * time.Millisecond
 )
 
 func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
@@ -37,7 +40,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 	}
 	id := m.ComputeID()
 	known := s.reads[id]
-	if known == nil && s.voter.ShedSharedRead(request, m) {
+	if known == nil && s.voter.ShedSharedRead(request, m, s.needsCongestedMembers()) {
 		return
 	}
 	work := overload.Work{Class: overload.ClassRead, Bytes: readCost + keyCost*len(m.Keys), Level: m.ShedLevel}
@@ -78,6 +81,11 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		ack.Records = s.loadRecords(m)
 	}
 	request.Reply(ack)
+}
+
+// needsCongestedMembers reports whether the local rounds are slow although the processor is not busy.
+func (s *Server) needsCongestedMembers() bool {
+	return s.load.roundTime > congestedRoundTime && s.env.GetProcessorUtilization() < busyUtilization
 }
 
 func isSameClient(a, b *rpc.Request) bool { return a.From == b.From && a.Address == b.Address }
