@@ -369,6 +369,28 @@ func TestLeafRejectsPaddedPath(t *testing.T) {
 	require.NotZero(t, static.CountSent(h.Aggregators, "attestation"))
 }
 
+func TestRootOfSlowMembersNamesItsDelayAndRepeatsNoRequest(t *testing.T) {
+	const memberDelay = 700 * time.Millisecond
+	h, saved := static.NewHotRing(t, signPresence)
+	for _, p := range h.Members {
+		p.Intercept = func(request *rpc.Request) bool {
+			p.After(memberDelay, func() { p.Mux.Dispatch(request) })
+			return true
+		}
+	}
+	reader, countRequests := h.AddReader(), func() uint64 { return h.Aggregators[0].Endpoint.Stats().Sent["sign_request"].Messages }
+	var ack *message.AttestAck
+	var previousCount uint64
+	for range 3 {
+		previousCount = countRequests()
+		request := &message.AttestRequest{Key: saved.Key(), Nonce: ring.Hash{byte(previousCount)}}
+		rpc.Call(reader.Endpoint, h.Proofs[1].Config().Contact(0), request, rpc.CallOptions{}, func(reply *message.AttestAck, _ error) { ack = reply })
+		h.RunFor(5 * time.Second)
+	}
+	require.Greater(t, message.FromMillis(ack.DelayMillis), memberDelay)
+	require.EqualValues(t, len(h.Members), countRequests()-previousCount)
+}
+
 func TestPeerBehindNATDoesNotAggregate(t *testing.T) {
 	h, saved := static.NewHotRing(t, signPresence)
 	h.AddReader().Endpoint.Call(h.Proofs[0].Config().Contact(63), &message.AttestRequest{Key: saved.Key()}, rpc.CallOptions{}, func(message.Message, error) {})

@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 )
 
@@ -30,6 +31,7 @@ const (
 type burstWindow struct {
 	rpc.Transport
 	env     env.Env
+	router  *routing.Router
 	waiting []func()
 	// pacedAt is when the latest first contact of a burst began to wait, or zero.
 	pacedAt time.Duration
@@ -60,7 +62,7 @@ func (w *burstWindow) startWaiting() {
 		start()
 	}
 	if w.pendingCount == 0 {
-		*w = burstWindow{Transport: w.Transport, env: w.env, pacedAt: w.pacedAt}
+		*w = burstWindow{Transport: w.Transport, env: w.env, router: w.router, pacedAt: w.pacedAt}
 	}
 }
 
@@ -76,6 +78,9 @@ func (w *burstWindow) Call(to ring.Contact, m message.Message, options rpc.CallO
 	queueDelay, isPending := w.GetQueueDelay(), true
 	departsAt := w.env.Now() + queueDelay
 	w.pendingCount++
+	// The first acknowledgements may already wait behind referrals.
+	rtt := w.router.EstimateRTT(to)
+	w.lowest = min(cmp.Or(w.lowest, rtt), rtt)
 	release := func() {
 		isPending = false
 		w.pendingCount--
@@ -98,7 +103,7 @@ func (w *burstWindow) addSample(sample time.Duration) {
 	w.lowest = min(cmp.Or(w.lowest, sample), sample)
 	switch {
 	case w.estimateQueueDelay() > 0:
-		w.extraCapacity = max(w.extraCapacity-2, 0)
+		w.extraCapacity = max(w.extraCapacity-2, -minBurstWindow/2)
 	case len(w.waiting) > 0:
 		w.extraCapacity += 2
 	}

@@ -48,7 +48,7 @@ type Collector struct {
 
 // New returns a Collector whose reads wait for windows.
 func New(e env.Env, t rpc.Transport, networkID [32]byte, router *routing.Router, windows *readwindow.Set) *Collector {
-	bursts := &burstWindow{Transport: t, env: e}
+	bursts := &burstWindow{Transport: t, env: e, router: router}
 	return &Collector{
 		env: e, transport: bursts, bursts: bursts, networkID: networkID, router: router, ranker: router.Ranker(), windows: windows,
 		ranges: lru.New[keyspace.Prefix, *rangeLimits](maxRanges), batchers: map[batchKey]*batcher{},

@@ -345,6 +345,7 @@ func (c *Call) countEntries(isBusy, leadsItself bool) int {
 	if collector.bursts.isPacing() {
 		// The reads of one group share their entries.
 		readCount = min(readCount, 1<<collector.router.EstimateDepth())
+		isBusy = isBusy || previous == nil && len(collector.bursts.waiting) > 0
 	}
 	isFailing := c.target != nil && collector.hasFailedRecently(c.target.Route)
 	switch {

@@ -41,6 +41,11 @@ func (d *delegation) isSupplyPending() bool {
 	return slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.supplyWait.IsPending() && e.isWorking() })
 }
 
+// awaitsRecords reports whether an entry of d, which may be nil, has offered records and will probably send them.
+func (d *delegation) awaitsRecords() bool {
+	return d != nil && slices.ContainsFunc(d.entries, func(e *entryExchange) bool { return e.hasNewer && e.supplyWait.IsPending() })
+}
+
 func (d *delegation) requestSupply(e *entryExchange) {
 	e.supplyCount, e.supplyWait = e.supplyCount+1, d.hedger.Add(d.estimateReplyTime(e))
 	if d.needsRoute(e) {

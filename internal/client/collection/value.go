@@ -29,7 +29,7 @@ func (c *Call) FetchValue(held *quorum.Candidates) {
 		expected |= x.listPending(t)
 	}
 	isEarly := 4*newer.Count() <= t.Voted().Count() && t.IsQuorum(expected) || c.delegate.isPending() && !t.IncludesHonestMember(t.Voted())
-	if newer == 0 || isEarly && !t.IsQuorum(t.Voted()) {
+	if newer == 0 || c.delegate.latest.awaitsRecords() || isEarly && !t.IsQuorum(t.Voted()) {
 		return
 	}
 	count := valueSourceCount

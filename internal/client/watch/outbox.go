@@ -104,7 +104,7 @@ func (s *Set) sendBatches() {
 	o := &s.outbox
 	for kind := range batchKindCount {
 		for len(o.queues[kind]) > 0 && !s.isSilent() && o.callCount < maxCalls {
-			hasCompetition := s.transport.GetQueueDelay() >= maxQueueDelay || kind != urgentRenewal && s.reads.runningCount >= minRunningReads
+			hasCompetition := s.transport.GetQueueDelay() >= maxQueueDelay || kind != urgentRenewal && s.reads.runningCount >= maxRunningReads/4
 			if hasCompetition && (o.callCount >= minCalls || kind == leaseEnd) {
 				s.scheduleSend()
 				return

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// A Set runs minRunningReads at once, and one more for each success since the latest failure, up to maxRunningReads.
-	// The others wait in the Set, where their timeouts have not started.
-	minRunningReads, maxRunningReads = 48, 192
+	// A Set runs maxRunningReads at once. The others wait in the Set, where their timeouts have not started.
+	maxRunningReads = 192
 	// After failingReadCount consecutive failures, a range has one read at a time.
 	failingReadCount = 4
 	// silentReadInterval separates the reads while nothing answers. They find the network if all known peers have left.
@@ -21,9 +20,9 @@ const (
 type readQueue struct {
 	byPrefix map[keyspace.Prefix]*rangeReads
 	// ready holds the ranges that may be able to start a read.
-	ready                      []*rangeReads
-	runningCount, successCount int
-	silentReadAt               time.Duration
+	ready        []*rangeReads
+	runningCount int
+	silentReadAt time.Duration
 }
 
 type rangeReads struct {
@@ -59,7 +58,7 @@ func (q *readQueue) reviewRange(r *rangeReads) {
 // startDueReads starts reads while the limits allow. A range at its limit gets its next turn when one of its reads ends.
 func (s *Set) startDueReads() {
 	q := &s.reads
-	for len(q.ready) > 0 && q.runningCount < min(minRunningReads+q.successCount, maxRunningReads) {
+	for len(q.ready) > 0 && q.runningCount < maxRunningReads {
 		if s.isSilent() && !env.TryStartInterval(s.env, &q.silentReadAt, silentReadInterval) {
 			return
 		}
@@ -88,15 +87,15 @@ func (s *Set) computeRangeLimit(r *rangeReads, key keyspace.Key) int {
 	if r.failureCount >= failingReadCount {
 		return 1
 	}
-	return max(min(s.reader.GetReadWindow(key), minRunningReads+s.reads.successCount)*3/4, 1)
+	return max(min(s.reader.GetReadWindow(key), maxRunningReads)*3/4, 1)
 }
 
 func (s *Set) countOutcome(r *rangeReads, succeeded bool) {
 	if succeeded {
-		r.failureCount, s.reads.successCount = 0, s.reads.successCount+1
+		r.failureCount = 0
 		s.noteAnswer()
 	} else {
-		r.failureCount, s.reads.successCount = r.failureCount+1, 0
+		r.failureCount++
 	}
 }
 

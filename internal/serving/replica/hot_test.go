@@ -62,6 +62,19 @@ func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
 	require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
 }
 
+func TestEntryOfACongestedGroupShedsALowerRate(t *testing.T) {
+	for _, isCongested := range []bool{false, true} {
+		f, _ := newHotFixture(t)
+		request, read, isShed := &rpc.Request{Reply: func(message.Message) {}}, new(message.SharedRead), false
+		read.Keys = []keyspace.Key{{}}
+		for range 60 {
+			isShed = f.voter.ShedSharedRead(request, read, isCongested) || isShed
+			f.RunFor(time.Second / 30)
+		}
+		require.Equal(t, isCongested, isShed)
+	}
+}
+
 func TestClockQueryIsNotShedWithAHotKey(t *testing.T) {
 	f, _ := newHotFixture(t)
 	for range 1000 {
