@@ -145,3 +145,22 @@ the successful lookups of `TestKnownBugOverloadWithChurnServesFewLookups` fell f
 - The hot key still moves to aggregators when an entry's queue is briefly long. They have no notion of congestion, and their timeouts assume a round of 350 ms.
 - Colluders and silent congested peers are together 44% of the entries, so some first attempts have no working one.
 - One invalid MAC costs a second round of 700 ms, because a result has no spare votes. A leader could wait for two more in a round that is slow anyway.
+
+## A hot key beside congested members
+
+With hedged reads, the congestion alone passes: the p99 of unaffected clients was 1,430 and 1,720 ms in the short version above (seeds 2 and 3). With the hot key it was 7,520 and 3,460 ms.
+Entries had just stopped shedding [below 100 reads a second](hot-keys.md#with-shared-rounds-keys-that-are-not-hot), and a group whose rounds take 700 ms does not serve that many.
+
+Simulated: 600 peers, congestion from 0 s, and one key with 120 reads a second from 15 s to 45 s, which are 70% of all lookups. Cells are the p99 of unaffected clients in ms, in the first 10 s of the crowd and afterwards.
+
+| Build | Seed 2 | Seed 3 |
+|---|--:|--:|
+| Shed from 100 reads a second at an entry | 2,810; 2,260 | 8,160; 6,210 |
+| From 29 | 3,740; 2,050 | 3,490; 3,760 |
+| From 100. Aggregators name their delay, roots wait for their measured time, congested ones stay silent, and inner leaves use half of the roots | The same; nothing was shed | 5,540; 7,220 |
+| Those changes, and from 10 | 2,030; 2,250 | 2,650; 2,240 |
+| **Those changes, and from 12 only while the entry's rounds exceed 500 ms on a processor that is not busy** | 2,390; 2,060 | 2,520; 2,290 |
+| Also more readers at the roots instead of leaves (removed) | 2,360; 2,300 | 2,910; 2,220 |
+
+We did not measure the four changes to aggregators separately. A low threshold for all groups would double the datagrams of a popular key on saturated machines, hence the condition.
+Through two tiers and a congested round, the floor is 1.4 to 1.75 s (computed), which leaves no time for a failed aggregator; 44% of them collude or are congested. **So the window with the hot key still misses 2 s here.**

@@ -91,6 +91,8 @@ In a test with 2 s of delay and 30% loss, a peer sends 0.14 requests a second in
 With 3,200 real peers in 128 groups, measured from 5 s after the preload, the p99 was 1.9 s. Of the 270 lookups over 1.5 s, 244 began in the first 10 s. Nobody had a directory yet, so referrals took up to
 three hops, often to the same ignorant peers, and a false one had no true rival. Later, 0.3% were that slow. Routing sent 3.5 datagrams per peer-second while all monitors fetched their neighbours' routes at once.
 
+[Routes by anti-entropy](route-sync.md) has since replaced the monitors' searches, and the rule for settling a page.
+
 ## Not done
 
 - A proof still grows by 3 kB for each step during a supervisor outage, and every lookup without a cached route fetches all of it. No run has measured rows through a four-hour outage; a test replaces all groups without a supervisor.

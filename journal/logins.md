@@ -64,3 +64,48 @@ the link only after seconds. The home router dropped half of it, and the replace
 The window costs fast links about 200 ms at p99, and gains more on slow ones, so it stays. **The target of 1.5 s is missed.** Replacements and searches still bypass the window, and the slowest links still drop datagrams.
 
 With the window, seed 3 gave 588 / 1,190 / 2,310 ms. `login.toml` passes with 2,000 real peers on one 32-core machine: the p99 of its logins is 2,640 ms, where the limit is 3,000, with at most 323 mappings (one run).
+
+## After hedged reads
+
+### The floors
+
+All are computed, for 250 keys in 250 groups.
+
+| Resource | For each key | For the login |
+|---|---|---|
+| Uplink | 305 bytes if the first entry works. 28% do not, and then cost about 550 more | 115 kB: 0.92 s at the upload limit, and 2.1 s at 430 kbit/s |
+| Downlink | 4.3 kB, of which the route is 2.7 | 1.1 MB. The test network does not limit downlinks; 20 Mbit/s would take 0.43 s |
+| Processor | 43 key agreements and two signatures: 1.7 ms, or 2.6 ms on a rented core. Eight datagrams cost that machine 2.5 ms more | 0.5 s of a desktop core; 2.6 s of a rented one that is half busy |
+
+With the first referral and the last round, that is 1.45 s on a fast link. Over the drawn links, of which 7% are slower than the limit, the floor of the p99 is about 1.9 s.
+**On a one-core machine the processor decides**, and a login of 100 keys cannot take under 1.5 s. Signatures would halve the cryptography, and add as much in datagrams.
+
+### Steps
+
+A temporary build gave 12 of 16 logins an uplink of 15 Mbit/s, and the others 430, 600, 850 and 1,200 kbit/s. The last column weights them like the scenario's links. Simulated, seed 1; a p99 varies by about 200 ms.
+The groups have had 2 s of load, so they have not yet learned which leaders forge, which is pessimistic.
+
+| Change | Fast links: upload, kB | Their p50 / p99, ms | p99 at 600 kbit/s | Weighted p99 |
+|---|--:|--:|--:|--:|
+| Before hedged reads | 164 | 525 / 2,040 | 5,510 | 3,550 |
+| Hedged reads. The route and the record are requested after the acknowledgement | 191 | 577 / 2,180 | 3,980 | 3,220 |
+| One datagram asks for everything; no padding or disclosure in a burst | 138 | 507 / 3,420 | 4,580 | 3,800 |
+| The delay of acknowledgements is the least of eight; two entries for a retry | 136 | 507 / 3,200 | 4,090 | 3,480 |
+| **Replies that wait for a challenge stay out of the load signal** | 142 | 488 / 1,670 | 2,500 | 2,470 |
+| No fetch of a value that is on its way; one entry while reads wait; the window can halve | 142 | 503 / 1,820 | 2,130 | 2,280 |
+| The same, seed 2 | 130 | 494 / 1,540 | 2,150 | 2,460 |
+
+**Two wrong guesses.** We asked for the second row, expecting a dead entry to show one round trip sooner for the same bytes. But the second request repeats the whole read. And when the third row had fewer bytes and a longer tail,
+we blamed the estimate of the acknowledgement delay, which one slow colluder could set. The cause was the load signal. An entry's acknowledgement gave the shortest round trip, its route came one challenge later,
+and so every entry seemed to have a queue. Timeouts grew by up to 1.4 s, on an idle link.
+
+**The target of 1.5 s is missed**, by up to 0.3 s on fast links and 1 s over all. What remains on fast links is three colluding entries in a row, and leaders that forge. At 430 kbit/s a login still uploads 210 to 220 kB and takes 4.3 s:
+its first acknowledgements are late before the window has eight samples, so entries are replaced that work. A login behind NAT also opens up to 640 mappings in this model, which has no gateways.
+
+### What a returning peer could save
+
+| State | Why it does not help, computed |
+|---|---|
+| Rows | After the usual two hours, a quarter of the best entries have left. That fails 41% of the first entries instead of 28%, and costs more upload than the referrals, which take 5 kB |
+| Routes | They are saved already. Half of the members have changed, and the request for the rest is 130 bytes longer. That spares the downlink, which is not the limit |
+| Derived keys | The reader's key must be new for each read, because it is the challenge. A stored one would let a copy of the disk forge a quorum |

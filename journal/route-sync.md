@@ -42,7 +42,8 @@ In the large run that would be 200 requests a second for each of 33 peers on one
 
 The shares are of 100 pages, so one false page is 1%. By itself, the fourth source halved the useless rows when calm (1.6% to 0.6%) for 0.003 to 0.015 datagrams a second. We did not separate the other changes.
 `TestDirectoryOutlastsAStormAndFourHoursWithoutSupervisor` runs the same ring with 200 peers for four more hours, in which the colluders, who never leave, gain slots. Over 90% of the entries are then running members, and under 1% of the rows have none.
-With three sources it failed, at 1.2%. Its groups sign no steps, so it does not show the growth of proofs in an outage.
+That took two more changes, after it had failed at 1.2% and 2.4%. We had taken the sources of a page for independent, but a peer without lookups holds one or two routes of it, and some groups have mostly colluding monitors.
+A disputed page now takes its sources from four groups, and needs one more after it has settled. A new monitor also dropped its rows before it had the routes. The table predates these. The test's groups sign no steps, so it does not show the growth of proofs in an outage.
 
 ## One search
 

@@ -35,9 +35,10 @@ notifiers lie, which the documents promise, so they stay.
 |---|--:|
 | Queues for each range, 48 reads at first, subscriptions behind reads | 7.7 |
 | Also a read window of 192 for each range, instead of 40 | 2.2 |
+| Also no slow start of the watch's own, which repeated the window's | 1.96 |
 
 We expected the watch's own limit of 32 reads to be the cause. It was the window: a lookup there takes 230 ms, and 24 keys share one round, so 40 reads were less than two rounds. A watch uses three quarters
-of the window, to leave room for the application. 8,192 first states take 18 s.
+of the window, to leave room for the application. 8,192 first states take 14 s.
 
 **Open.** In `roster_idle.toml`, cut to 600 s, 100 peers start 300 watches each at the same instant in two groups. The run passes with a mean upload of 1,192 B/s, but 41 first reads of four peers timed out. We did not trace them;
 the larger first burst is the suspect. A roster in thousands of groups is not measured: the router keeps 1,024 routes, and the static cluster cannot search for the others. Reading the code for that case showed that checks would wait behind
