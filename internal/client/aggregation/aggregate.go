@@ -121,8 +121,8 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 		a.chargeBytes(attestationSize)
 		a.chargeSource(request, attestationSize)
 		ack, memberCount := &message.AttestAck{DelayMillis: message.ToMillis(b.queue.interval + b.queue.fetchTime)}, ring.MaxGroupSize
-		if home := a.client.router.FindRoute(m.Key); home != nil {
-			ack.Ref, memberCount = home.Config.Ref, home.Config.Size()
+		if keyGroup := a.client.router.FindRoute(m.Key); keyGroup != nil {
+			ack.Ref, memberCount = keyGroup.Config.Ref, keyGroup.Config.Size()
 		}
 		if startsBatch := b.queue.cancelBatch == nil; startsBatch && m.Tier == message.TierRoot {
 			a.chargeSource(request, memberCount*signRequestSize)
@@ -189,12 +189,12 @@ func (a *aggregator) newBatcher(id batcherKey) *batcher {
 	}
 	q := &nonceQueue{client: a.client, key: id.key, interval: rootInterval}
 	q.fetch = func(root ring.Hash, onDone func(attested)) env.Cancel {
-		home := a.client.router.FindRoute(id.key)
-		if home == nil {
+		keyGroup := a.client.router.FindRoute(id.key)
+		if keyGroup == nil {
 			return a.client.router.Await(id.key, routing.SearchOptions{}, func(*routing.Route) { q.scheduleBatch(0) })
 		}
-		a.chargeBytes(home.Config.Size() * signRequestSize)
-		return a.client.collectAttestation(home, root, q, onDone)
+		a.chargeBytes(keyGroup.Config.Size() * signRequestSize)
+		return a.client.collectAttestation(keyGroup, root, q, onDone)
 	}
 	return &batcher{queue: q}
 }

@@ -118,8 +118,8 @@ func (x *attestCall) handleAcceptance(ack *message.AttestAck) {
 	x.isAccepted = true
 	usual := estimateBatchDelay(x.to.tier)
 	x.setTimeout(min(max(message.FromMillis(ack.DelayMillis), usual), 2*usual) + x.upstream.queue.client.transport.GetLink(x.to.ID).RTT/2)
-	switch home := x.upstream.queue.client.router.FindRoute(x.upstream.queue.key); {
-	case !x.upstream.isFetching && (home == nil || home.Config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
+	switch keyGroup := x.upstream.queue.client.router.FindRoute(x.upstream.queue.key); {
+	case !x.upstream.isFetching && (keyGroup == nil || keyGroup.Config.Compare(ack.Ref) < 0) && ack.Ref != ring.Ref{}:
 		x.upstream.isFetching = true
 		x.upstream.queue.client.router.Fetch(x.to.Contact, x.upstream.queue.key, &ack.Ref, func(*routing.Route, error) { x.upstream.isFetching = false })
 	case x.upstream.preferred.ID != x.to.ID:

@@ -62,17 +62,17 @@ func (c *Client) collectAttestation(target *routing.Route, root ring.Hash, q *no
 		x.deadline = held.ExpiresAt
 	}
 	for slot := range target.Config.Members {
-		x.askMember(slot, false)
+		x.queryMember(slot, false)
 	}
-	x.cleanups = append(x.cleanups, c.env.After(max(signRetryDelay, rpc.AddTimeoutMargin(q.fetchTime)), x.askAgain))
+	x.cleanups = append(x.cleanups, c.env.After(max(signRetryDelay, rpc.AddTimeoutMargin(q.fetchTime)), x.repeatQuery))
 	return x.stop
 }
 
-// askAgain asks the members that have no useful vote, and suspects the route if almost none answered.
-func (x *collection) askAgain() {
+// repeatQuery asks the members that have no useful vote, and suspects the route if almost none answered.
+func (x *collection) repeatQuery() {
 	for slot := range x.target.Config.Members {
 		if x.voteReplies[slot] == nil || x.voteReplies[slot].Deadline != x.deadline || x.isNewer(slot) {
-			x.askMember(slot, x.isNewer(slot))
+			x.queryMember(slot, x.isNewer(slot))
 		}
 	}
 	if !slices.ContainsFunc(x.tallies, func(t *signedTally) bool { return t.IncludesHonestMember(t.Voted()) }) {
@@ -91,7 +91,7 @@ func (x *collection) isNewer(slot int) bool {
 	return x.voteReplies[slot] != nil && x.voteReplies[slot].Version.Compare(x.held.Complete.Version) > 0
 }
 
-func (x *collection) askMember(slot int, withRecord bool) {
+func (x *collection) queryMember(slot int, withRecord bool) {
 	read := message.Read{QueryHeader: message.QueryHeader{Ref: x.target.Config.Ref}, Key: x.key, NeedsValue: withRecord, Known: x.held.Complete.Version, Deadline: x.deadline}
 	request, options := &message.SignRequest{Read: read, Root: x.root, Address: x.client.getAddress()}, rpc.CallOptions{Timeout: attestTimeout, Once: true}
 	x.cleanups = append(x.cleanups, rpc.Call(x.client.transport, x.target.Config.Contact(slot), request, options, func(voteReply *message.SignedVoteReply, err error) {
@@ -108,7 +108,7 @@ func (x *collection) handleVoteReply(slot int, voteReply *message.SignedVoteRepl
 	if isFirst && x.isNewer(slot) {
 		x.newerVoteCount++
 		if x.newerVoteCount%sourceStep == 1 {
-			x.askMember(slot, true)
+			x.queryMember(slot, true)
 		}
 	}
 	if isFirst && x.client.router.FindRef(voteReply.Ref) == nil {
@@ -196,7 +196,7 @@ func (x *collection) changeDeadline(expiresAt uint64) {
 	}
 	x.deadline, x.hasChangedDeadline = expiresAt, true
 	for slot := range x.target.Config.Members {
-		x.askMember(slot, false)
+		x.queryMember(slot, false)
 	}
 }
 

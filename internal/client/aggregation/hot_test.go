@@ -161,16 +161,16 @@ func TestReaderRejectsFaultyAttestations(t *testing.T) {
 			f.current = f.SignValue("presence", 2)
 			f.StoreRecord(f.current, f.Members)
 
-			lieCount := 0
+			falseReplyCount := 0
 			alterAttestations(f.Aggregators, func(request *message.AttestRequest, a message.Attestation) *message.Attestation {
 				if request.Tier == message.TierRoot {
 					return &a
 				}
-				lieCount++
+				falseReplyCount++
 				return lie(f, request, a)
 			})
 			require.ErrorIs(t, f.Get(f.AddReader(f.Proofs...), f.old.Key()).Err, lookup.ErrUnavailable, "all leaves lie")
-			require.NotZero(t, lieCount)
+			require.NotZero(t, falseReplyCount)
 
 			// A third of the aggregators lie, in both tiers.
 			alterAttestations(f.Aggregators, func(request *message.AttestRequest, a message.Attestation) *message.Attestation {
@@ -345,9 +345,9 @@ func TestHotBlobIsCachedOutsideItsGroup(t *testing.T) {
 
 func TestFalseHintDoesNotInvolveAggregators(t *testing.T) {
 	h, saved := static.NewHotRing(t, signPresence)
-	liar := h.Proofs[0].Config().FindSlot(h.AddReader(h.Proofs...).Router.ListEntries(saved.Key())[0].ID)
-	static.ShedAllReads(h.Members[liar : liar+1])
-	h.Members[liar].Delay = time.Millisecond
+	faultyPeer := h.Proofs[0].Config().FindSlot(h.AddReader(h.Proofs...).Router.ListEntries(saved.Key())[0].ID)
+	static.ShedAllReads(h.Members[faultyPeer : faultyPeer+1])
+	h.Members[faultyPeer].Delay = time.Millisecond
 	for range 50 {
 		h.RequireRecord(h.AddReader(h.Proofs...), saved)
 	}

@@ -69,9 +69,9 @@ type Read struct {
 	hinters       []identity.ID
 	leafHintCount int
 	// hot is set once an aggregator may have been asked, and fallbackAt is when the members must serve the read.
-	hot                                       *hotKey
-	fallbackAt                                time.Duration
-	cancelReview, cancelFallback, cancelNonce env.Cancel
+	hot                                      *hotKey
+	fallbackAt                               time.Duration
+	cancelCheck, cancelFallback, cancelNonce env.Cancel
 }
 
 // NewRead returns a Read that sends nothing before AddHint or Ask.
@@ -81,7 +81,7 @@ func (c *Client) NewRead(reader Reader, key keyspace.Key, deadline time.Duration
 
 // Stop ends all requests and timers of r.
 func (r *Read) Stop() {
-	r.cancelReview.Stop()
+	r.cancelCheck.Stop()
 	r.cancelFallback.Stop()
 	r.cancelNonce.Stop()
 }
@@ -108,19 +108,19 @@ func (r *Read) AddHint(from ring.Contact, hint *message.KeyHot, isDelegated bool
 		r.hot.upstream.addSuggestions(from.Address.Addr(), hint.Tier, suggested)
 		r.hot.upstream.fillWidth()
 	}
-	r.reviewHints(hint.Tier)
+	r.checkHints(hint.Tier)
 }
 
-// reviewHints lets the read choose its own aggregators once the hints are credible.
-func (r *Read) reviewHints(tier message.Tier) {
+// checkHints lets the read choose its own aggregators once the hints are credible.
+func (r *Read) checkHints(tier message.Tier) {
 	e, delay := r.client.env, hintDelay
 	if len(r.hinters) == 1 {
 		delay = singleHintDelay
 	}
 	dueAt := r.createdAt + delay + time.Duration(r.reader.CountVotes())*hintDelayPerVote
-	r.cancelReview.Stop()
+	r.cancelCheck.Stop()
 	if dueAt > e.Now() {
-		r.cancelReview = e.After(dueAt-e.Now(), func() { r.reviewHints(tier) })
+		r.cancelCheck = e.After(dueAt-e.Now(), func() { r.checkHints(tier) })
 		return
 	}
 	r.Ask(tier)
@@ -129,8 +129,8 @@ func (r *Read) reviewHints(tier message.Tier) {
 	r.reader.HandleHotKey()
 }
 
-// HasAsked reports whether r may have sent a request to an aggregator.
-func (r *Read) HasAsked() bool { return r.hot != nil }
+// HasQueried reports whether r may have sent a request to an aggregator.
+func (r *Read) HasQueried() bool { return r.hot != nil }
 
 // IsFallback reports whether aggregators have failed to answer r in time.
 func (r *Read) IsFallback() bool { return r.hot != nil && r.client.env.Now() >= r.fallbackAt }

@@ -31,32 +31,32 @@ type pool struct {
 
 // drawGroupKey returns a key of a random group of p. That is not the group of p.key, unless the ring has no other.
 func (p pool) drawGroupKey() keyspace.Key {
-	home := p.key.Prefix(p.client.router.EstimateDepth())
+	keyGroup := p.key.Prefix(p.client.router.EstimateDepth())
 	if route := p.client.router.FindRoute(p.key); route != nil {
-		home = route.Config.Prefix
+		keyGroup = route.Config.Prefix
 	}
-	if home.Length == 0 {
+	if keyGroup.Length == 0 {
 		return p.key
 	}
 	index := uint64(binary.BigEndian.Uint32(p.key[8:])) + p.client.env.Random().Uint64N(p.groupCount)
 	if p.tier != message.TierRoot {
 		index += rootGroupCount
 	}
-	distance := 1 + index%(1<<home.Length-1)
-	return keyspace.Prefix{Bits: home.Bits + distance<<(keyspace.MaxPrefixLength-home.Length)}.FirstKey()
+	distance := 1 + index%(1<<keyGroup.Length-1)
+	return keyspace.Prefix{Bits: keyGroup.Bits + distance<<(keyspace.MaxPrefixLength-keyGroup.Length)}.FirstKey()
 }
 
 // sampleAggregators returns up to count distinct random aggregators from the directory. Only in a small pool does it
 // resort to members of the key's group, which have no upload to spare, and to those that isUnused rejects.
 func (p pool) sampleAggregators(count int, isUnused func(identity.ID) bool) (sample []ring.Member) {
-	home := p.client.router.FindRoute(p.key)
+	keyGroup := p.client.router.FindRoute(p.key)
 	for draw := 0; draw < maxAggregatorDraws && len(sample) < count; draw++ {
 		monitors := p.client.router.ListReachableMonitors(p.drawGroupKey())
 		if len(monitors) == 0 {
 			continue
 		}
 		drawn := monitors[p.client.env.Random().IntN(len(monitors))]
-		isSuitable := isUnused(drawn.ID) && (home == nil || home.Config.FindSlot(drawn.ID) < 0)
+		isSuitable := isUnused(drawn.ID) && (keyGroup == nil || keyGroup.Config.FindSlot(drawn.ID) < 0)
 		if !slices.Contains(sample, drawn) && (isSuitable || 2*draw >= maxAggregatorDraws) {
 			sample = append(sample, drawn)
 		}

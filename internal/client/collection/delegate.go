@@ -214,7 +214,7 @@ func (c *Call) chooseProbedMembers(missing ring.Slots) (chosen ring.Slots) {
 	ranked := c.collector.ranker.Rank(t.Config(), missing, t.computeReusePenalty)
 	for _, slot := range ranked[:min(len(ranked), max(t.window, 2*roundProbeCount))] {
 		chosen = chosen.With(slot)
-		t.askCounts[slot]++
+		t.queryCounts[slot]++
 	}
 	return chosen
 }
@@ -270,10 +270,10 @@ func (c *Collector) scheduleFlush(key batchKey, b *batcher, delay time.Duration)
 			b.runningCount++
 			c.startBatch(batch, isBusy, func() {
 				b.runningCount--
-				c.reviewBatcher(key, b)
+				c.updateBatcher(key, b)
 			})
 		}
-		c.reviewBatcher(key, b)
+		c.updateBatcher(key, b)
 	})
 }
 
@@ -295,8 +295,8 @@ func (c *Collector) startBatch(calls []*Call, isBusy bool, onEnded func()) {
 	})
 }
 
-// reviewBatcher ends the wait of the reads in b once few delegations run, and deletes b when it is idle.
-func (c *Collector) reviewBatcher(key batchKey, b *batcher) {
+// updateBatcher ends the wait of the reads in b once few delegations run, and deletes b when it is idle.
+func (c *Collector) updateBatcher(key batchKey, b *batcher) {
 	switch {
 	case len(b.waiting) > 0 && b.runningCount < maxUnbatchedCount:
 		c.scheduleFlush(key, b, 0)
@@ -379,12 +379,12 @@ func (c *Call) chooseEntries(count int, isBusy bool) []routing.Entry {
 	}
 	if t := c.target; t != nil {
 		// Entries outside the route are worth a try only if the route may be outdated. A retry chooses among all members.
-		isDoubtful := t.Route.IsUnconfirmed(c.collector.env.Now())
+		isUnconfirmed := t.Route.IsUnconfirmed(c.collector.env.Now())
 		entries = slices.DeleteFunc(entries, func(entry routing.Entry) bool {
 			if t.Config().FindSlot(entry.ID) >= 0 {
 				return d.isRetry()
 			}
-			return d.totalCount > 0 && (!isDoubtful || slices.Contains(d.used, entry.ID))
+			return d.totalCount > 0 && (!isUnconfirmed || slices.Contains(d.used, entry.ID))
 		})
 	}
 	if c.target != nil && (len(entries) < count || d.totalCount > 0) {

@@ -45,8 +45,8 @@ type delegation struct {
 	// width is the number of entries that should work for the read. With leadsItself, each starts a round.
 	width               int
 	leadsItself, isBusy bool
-	// askedAt is when the first entry that works was asked.
-	askedAt time.Duration
+	// queriedAt is when the first entry that works was asked.
+	queriedAt time.Duration
 	// slack is added to each timeout, for queues that the load signal cannot show before a first contact.
 	slack   time.Duration
 	cancels []env.Cancel
@@ -77,9 +77,9 @@ type entryExchange struct {
 	unverified                         *message.ReadResult
 	ackCount, resultCount, supplyCount int
 	// resultTime and hasNewer are as in message.ReadAck.
-	resultTime                                        time.Duration
-	isMember, hasNewer                                bool
-	hasDelivered, hasInvalidVotes, isAskedAfterResult bool
+	resultTime                                          time.Duration
+	isMember, hasNewer                                  bool
+	hasDelivered, hasInvalidVotes, isQueriedAfterResult bool
 	// isClosed says that the entry will send no further result, and isRefused that overload is the reason.
 	isClosed, isRefused, isDisclosed bool
 }
@@ -176,19 +176,19 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 		e.ackWait = d.hedger.Add(timeout)
 		// In a login, one datagram asks the first entry for everything.
 		isSupplier := d.width == 1 && !d.lacksRoute() || d.width <= 2 && e == d.entries[0]
-		d.askEntry(e, isSupplier && d.mayRequestRecords())
+		d.queryEntry(e, isSupplier && d.mayRequestRecords())
 		if isSupplier && d.lacksRoute() {
 			e.supplyCount, e.supplyWait = 1, d.hedger.Add(2*timeout)
 			d.requestRoute(e, nil)
 		}
 	}
 	if firstIndex == 0 || len(d.entries) > firstIndex && !d.isAnswered() {
-		d.askedAt = sentAt
+		d.queriedAt = sentAt
 		d.restartResultWait()
 	}
 }
 
-func (d *delegation) askEntry(e *entryExchange, needsValues bool) {
+func (d *delegation) queryEntry(e *entryExchange, needsValues bool) {
 	request := d.request
 	request.NeedsValues, request.DelayMillis = needsValues, message.ToMillis(e.sentAt-d.calls[0].delegate.startedAt+e.RTT)
 	options := rpc.CallOptions{Timeout: exchangeTimeout, Once: true, Stream: true}
@@ -237,7 +237,7 @@ func (d *delegation) restartResultWait() {
 	}
 	d.hedgeWait.End()
 	d.resultWait.End()
-	offset := d.askedAt + d.slack - d.collector.env.Now()
+	offset := d.queriedAt + d.slack - d.collector.env.Now()
 	d.hedgeWait, d.resultWait = d.hedger.Add(offset+hedgeDelay), d.hedger.Add(offset+timeout)
 }
 

@@ -84,9 +84,9 @@ func countFirstMembers(config *ring.Config) int { return min(config.Quorum()*6/5
 // and those that have answered: a pause for a handoff usually means that the others are dead.
 func (t *Tally) computeReusePenalty(slot int) time.Duration {
 	if t.IncludesHonestMember(t.paused) && !t.paused.Has(slot) {
-		return time.Duration(t.askCounts[slot]) * fanout.Penalty * silentPenaltyFactor
+		return time.Duration(t.queryCounts[slot]) * fanout.Penalty * silentPenaltyFactor
 	}
-	return time.Duration(t.askCounts[slot]) * fanout.Penalty
+	return time.Duration(t.queryCounts[slot]) * fanout.Penalty
 }
 
 // queryMembers sends the query to each of chosen, directly, or for a write through one forwarder.
@@ -123,7 +123,7 @@ func (c *Call) queryMembers(chosen, useful ring.Slots) {
 		}
 		a := &assignments[forwardedCount%len(forwarders)]
 		a.forward = a.forward.With(slot)
-		t.askCounts[slot]++
+		t.queryCounts[slot]++
 		forwardedCount++
 	}
 	for index, slot := range forwarders {
@@ -144,7 +144,7 @@ func (c *Call) rankForwarders(monitors ring.Slots, computePenalty func(slot int)
 // querySlot sends a query with the level of the call to a member of the target.
 func (c *Call) querySlot(slot int, a assignment) {
 	a.level = c.getLevel()
-	c.target.askCounts[slot]++
+	c.target.queryCounts[slot]++
 	c.send(c.target.Route.Contact(slot), a)
 }
 

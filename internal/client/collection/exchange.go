@@ -179,9 +179,9 @@ func (x *exchange) countVote(voter identity.ID, vote message.Vote) bool {
 	if vote.Status != message.VoteAbstain {
 		t = x.call.findTally(vote.Ref)
 	}
-	if asked := x.requested; asked != nil && asked != t {
-		if slot := asked.Config().FindSlot(voter); slot >= 0 {
-			asked.declined = asked.declined.With(slot)
+	if queried := x.requested; queried != nil && queried != t {
+		if slot := queried.Config().FindSlot(voter); slot >= 0 {
+			queried.declined = queried.declined.With(slot)
 		}
 	}
 	if t != nil {

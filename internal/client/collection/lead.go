@@ -149,7 +149,7 @@ func (c *Call) lead(useful ring.Slots) {
 		c.Trace.Emit(tracing.Timeout, identity.ID{}, "%d votes so far", t.Voted().Count())
 	}
 	c.Trace.Emit(tracing.Query, t.Config().Members[leader].ID, "collect %d votes from %d members", a.voteCount, a.forward.Count())
-	t.askCounts[leader]++
+	t.queryCounts[leader]++
 	c.send(t.Route.Contact(leader), a)
 	for slot := range probes.All() {
 		c.querySlot(slot, assignment{})

@@ -23,8 +23,8 @@ func (c *Call) GetDigest() ring.Hash { return c.digest }
 // GetDuration returns the time since c got its first target.
 func (c *Call) GetDuration() time.Duration { return c.collector.env.Now() - c.startedAt }
 
-// HasAsked reports whether c may have sent a query.
-func (c *Call) HasAsked() bool { return c.delegate.totalCount > 0 || len(c.exchanges) > 0 }
+// HasQueried reports whether c may have sent a query.
+func (c *Call) HasQueried() bool { return c.delegate.totalCount > 0 || len(c.exchanges) > 0 }
 
 // CountVotes returns the number of votes in the target and in unknown configurations.
 func (c *Call) CountVotes() int {

@@ -43,8 +43,8 @@ func (d *delegation) verifyResult(e *entryExchange) {
 
 // addVotes counts the votes of the members in valid on the key with keyIndex.
 func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message.ReadResult, keyIndex int, valid ring.Slots) {
-	asked := c.openTally(route)
-	usefulBefore := c.operation.ListUseful(asked)
+	queried := c.openTally(route)
+	usefulBefore := c.operation.ListUseful(queried)
 	for _, set := range result.Sets {
 		if set.Voters&valid == 0 {
 			continue
@@ -54,8 +54,8 @@ func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message
 		if vote.Status != message.VoteAbstain {
 			t = c.findTally(vote.Ref)
 		}
-		if t != asked {
-			asked.declined |= set.Voters & valid
+		if t != queried {
+			queried.declined |= set.Voters & valid
 		}
 		for slot := range (set.Voters & valid).All() {
 			if t != nil {
@@ -66,7 +66,7 @@ func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message
 		}
 	}
 	// The vote of the leader itself does not show that members have returned.
-	gained := c.operation.ListUseful(asked) &^ usefulBefore
+	gained := c.operation.ListUseful(queried) &^ usefulBefore
 	if slot := route.Config.FindSlot(entry); slot >= 0 {
 		gained = gained.Without(slot)
 	}
@@ -74,15 +74,15 @@ func (c *Call) addVotes(entry identity.ID, route *routing.Route, result *message
 		c.delegate.responsive = entry
 	}
 	if gained != 0 && c.round > 0 {
-		asked.window += gained.Count() * windowStep
+		queried.window += gained.Count() * windowStep
 		c.delegate.attemptCount, c.backoffCount = 0, 0
 		c.endBackoff()
 	}
 	if invalid := result.Proof.Voters &^ valid; invalid != 0 {
 		c.Trace.Emit(tracing.Rejected, entry, "%d forwarded votes in %s have an invalid MAC", invalid.Count(), result.Ref)
-		if asked.IncludesHonestMember(valid) {
+		if queried.IncludesHonestMember(valid) {
 			// Either these members or the leader are faulty, so the next attempt avoids both.
-			asked.suspected |= invalid
+			queried.suspected |= invalid
 		}
 	}
 }

@@ -15,9 +15,9 @@ import (
 // two at a time. Such an entry has verified the address of the client, so the requests need no padding.
 func (d *delegation) requestSupplies() {
 	for _, e := range d.entries {
-		if e.unverified != nil && !e.isAskedAfterResult && !e.supplyWait.IsPending() {
+		if e.unverified != nil && !e.isQueriedAfterResult && !e.supplyWait.IsPending() {
 			// Only the route is missing, so each hedge saves time.
-			e.isAskedAfterResult = true
+			e.isQueriedAfterResult = true
 			d.requestSupply(e)
 		}
 	}
@@ -52,7 +52,7 @@ func (d *delegation) requestSupply(e *entryExchange) {
 		d.requestRoute(e, new(e.ref))
 	}
 	if d.needsRecords(e) {
-		d.askEntry(e, true)
+		d.queryEntry(e, true)
 	}
 }
 

@@ -25,8 +25,8 @@ type Tally struct {
 	// named holds the members that the call has named in this round, and hedged those that it has
 	// named twice. With isProbing it names each only once.
 	named, hedged ring.Slots
-	// askCounts counts the queries that have named each member, or that it was to forward.
-	askCounts [ring.MaxGroupSize]uint16
+	// queryCounts counts the queries that have named each member, or that it was to forward.
+	queryCounts [ring.MaxGroupSize]uint16
 	// window is the number of members that the call may still name in this round. With isProbing it
 	// grows when the useful votes exceed usefulCount.
 	window, usefulCount  int

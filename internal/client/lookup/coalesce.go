@@ -52,7 +52,7 @@ func (c *Client) findSharedRead(key keyspace.Key, timeout time.Duration) *read {
 
 // hasQueried reports whether r may have sent a query to a member or an aggregator.
 func (r *read) hasQueried() bool {
-	return r.call.HasAsked() || r.hot != nil && r.hot.HasAsked()
+	return r.call.HasQueried() || r.hot != nil && r.hot.HasQueried()
 }
 
 // addWaiter passes the result of r to onDone, or ErrUnavailable after timeout.

@@ -85,5 +85,5 @@ func TestHintDelayIncludesTimeBeforeFirstHint(t *testing.T) {
 	h.RunFor(time.Second)
 	hot := client.GetHotRead(saved.Key())
 	hot.AddHint(h.Proofs[0].Config().Contact(0), &message.KeyHot{}, false)
-	require.True(t, hot.HasAsked())
+	require.True(t, hot.HasQueried())
 }

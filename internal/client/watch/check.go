@@ -16,15 +16,15 @@ import (
 // grows, the watch checks at further members, then reads a quorum, and finally reports an error.
 const (
 	maxAge = 57 * time.Second
-	// The interval of the checks grows with the number of keys up to usualCheckInterval. Keys in different ranges share no
+	// The interval of the checks grows with the number of keys up to defaultCheckInterval. Keys in different ranges share no
 	// request, so their number extends it further, until only minCheckMargin is left for a failure.
-	minCheckInterval, checkIntervalPerKey, usualCheckInterval = 7 * time.Second, time.Second, 35 * time.Second
-	checkIntervalPerRange, minCheckMargin                     = 175 * time.Millisecond, 5 * time.Second
+	minCheckInterval, checkIntervalPerKey, defaultCheckInterval = 7 * time.Second, time.Second, 35 * time.Second
+	checkIntervalPerRange, minCheckMargin                       = 175 * time.Millisecond, 5 * time.Second
 	// The margin is divided into marginStepCount steps. Each of the first checks at another member, and the last ones are for the read.
 	marginStepCount, readStep = 5, 2
 	// leaseMargin lets a lease overlap with the next one.
-	leaseMargin    = 10 * time.Second
-	reviewInterval = time.Second
+	leaseMargin   = 10 * time.Second
+	checkInterval = time.Second
 	// countInterval separates two counts of the ranges.
 	countInterval = 5 * time.Second
 )
@@ -39,7 +39,7 @@ func (s *Set) computeCheckInterval() time.Duration {
 		}
 		s.rangeCount = len(prefixes)
 	}
-	ofKeys := min(max(time.Duration(len(s.watches))*checkIntervalPerKey, minCheckInterval), usualCheckInterval)
+	ofKeys := min(max(time.Duration(len(s.watches))*checkIntervalPerKey, minCheckInterval), defaultCheckInterval)
 	margin := overload.ExtendTimeout(s.transport, minCheckMargin, overload.Fallback)
 	return max(ofKeys, min(time.Duration(s.rangeCount)*checkIntervalPerRange, maxAge-margin))
 }
@@ -66,11 +66,11 @@ func (w *watch) markChecked(sentAt time.Duration) {
 	w.verifiedAt, w.checkedAt = max(w.verifiedAt, sentAt), sentAt
 }
 
-// reviewAges takes the step that the age of each state requires.
-func (s *Set) reviewAges() {
-	s.cancelReviews = s.env.After(reviewInterval, s.reviewAges)
+// checkAges takes the step that the age of each state requires.
+func (s *Set) checkAges() {
+	s.cancelChecks = s.env.After(checkInterval, s.checkAges)
 	now, interval := s.env.Now(), s.computeCheckInterval()
-	step := (maxAge - max(interval, usualCheckInterval)) / marginStepCount
+	step := (maxAge - max(interval, defaultCheckInterval)) / marginStepCount
 	var shareable []*subscription
 	for _, w := range slices.Clone(s.watches) {
 		age, next := now-w.verifiedAt, w.findNextSubscription()

@@ -148,10 +148,10 @@ func TestWatchOutlastsWithheldNotificationsAndReportsOutages(t *testing.T) {
 	require.Equal(t, lookup.GetResult{Record: saved}, (*results)[3])
 }
 
-const rosterSize, largeRosterSize = 300, 1024
+const rosterSize, largeKeyCount = 300, 1024
 
-// startRoster returns the latest result for each contact of watcher, whose NAT mappings expire after 30 s.
-func startRoster(c *static.Cluster, watcher *static.Peer) []lookup.GetResult {
+// watchKeys returns the latest result for each contact of watcher, whose NAT mappings expire after 30 s.
+func watchKeys(c *static.Cluster, watcher *static.Peer) []lookup.GetResult {
 	sentAt := map[netip.AddrPort]time.Duration{}
 	c.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
 		if sender == watcher.Host {
@@ -189,7 +189,7 @@ func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
 	c := static.New(t)
 	proof := c.StartGroup("*", 1, c.AddMembers(64))
 	writer, watcher := c.AddReader(proof), c.AddReader(proof)
-	latest, byteCount := startRoster(c, watcher), countSentBytes(c)
+	latest, byteCount := watchKeys(c, watcher), countSentBytes(c)
 	const updateCount = 10
 	for index := range updateCount {
 		saved := c.SignValue(fmt.Sprint(index), 1)
@@ -207,7 +207,7 @@ func TestRosterBehindNATIsCheapAndPrompt(t *testing.T) {
 func TestRosterReportsDisconnectionAndCatchesUp(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(4)
-	latest, saved := startRoster(c, c.AddReader(c.StartGroup("*", 1, members))), c.SignValue("299", 1)
+	latest, saved := watchKeys(c, c.AddReader(c.StartGroup("*", 1, members))), c.SignValue("299", 1)
 	c.LossShare = 1
 	c.StoreRecord(saved, members)
 	c.RunFor(40 * time.Second)

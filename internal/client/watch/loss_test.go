@@ -22,8 +22,8 @@ import (
 // watchBound is the time within which a watch delivers the current state or ErrUnavailable.
 const watchBound = time.Minute
 
-// signRosterUpdates returns a record for each of the first 20 contacts of startRoster.
-func signRosterUpdates(c *static.Cluster, sequence, expiresAt uint64) (updates []*record.Record) {
+// signKeyUpdates returns a record for each of the first 20 contacts of watchKeys.
+func signKeyUpdates(c *static.Cluster, sequence, expiresAt uint64) (updates []*record.Record) {
 	for index := range 20 {
 		updates = append(updates, c.Sign(record.Record{Name: fmt.Sprint(index), Sequence: sequence, ExpiresAt: expiresAt}))
 	}
@@ -36,7 +36,7 @@ func writeEach(c *static.Cluster, writer *static.Peer, records []*record.Record)
 	}
 }
 
-func requireRosterStates(t *testing.T, latest []lookup.GetResult, expected []*record.Record, isExpired bool) {
+func requireKeyStates(t *testing.T, latest []lookup.GetResult, expected []*record.Record, isExpired bool) {
 	t.Helper()
 	for index, r := range expected {
 		require.Equal(t, lookup.GetResult{Record: r, Expired: isExpired}, latest[index], "contact %d", index)
@@ -66,16 +66,16 @@ func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
 			members := c.AddMembers(16)
 			proof := c.StartGroup("*", 1, members)
 			writer, watcher := c.AddReader(proof), c.AddReader(proof)
-			latest, lostAt := startRoster(c, watcher), c.Now()
+			latest, lostAt := watchKeys(c, watcher), c.Now()
 			loseSubscriptions(c, members, watcher)
-			missed, later := signRosterUpdates(c, 1, 0), signRosterUpdates(c, 2, 0)
+			missed, later := signKeyUpdates(c, 1, 0), signKeyUpdates(c, 2, 0)
 			writeEach(c, writer, missed)
 			c.RunFor(lostAt + watchBound - c.Now())
-			requireRosterStates(t, latest, missed, false)
+			requireKeyStates(t, latest, missed, false)
 
 			writeEach(c, writer, later)
 			c.RunFor(3 * time.Second)
-			requireRosterStates(t, latest, later, false)
+			requireKeyStates(t, latest, later, false)
 		})
 	}
 }
@@ -84,19 +84,19 @@ func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
 func TestRosterFindsUpdatesThatArriveByRepair(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(7)
-	latest, repaired := startRoster(c, c.AddReader(c.StartGroup("*", 1, members))), signRosterUpdates(c, 1, 0)
+	latest, repaired := watchKeys(c, c.AddReader(c.StartGroup("*", 1, members))), signKeyUpdates(c, 1, 0)
 	for _, r := range repaired {
 		c.StoreRecord(r, members)
 	}
 	c.RunFor(watchBound)
-	requireRosterStates(t, latest, repaired, false)
+	requireKeyStates(t, latest, repaired, false)
 }
 
 func TestRosterThatStartsOfflineReportsEveryKey(t *testing.T) {
 	c := static.New(t)
 	watcher := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
 	c.LossShare = 1
-	for _, result := range startRoster(c, watcher) {
+	for _, result := range watchKeys(c, watcher) {
 		require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
 	}
 }
@@ -106,7 +106,7 @@ func TestRosterDoesNotRelyOnIsolatedMembers(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(16)
 	static.PutBehindNAT(members[4:]...)
-	latest := startRoster(c, c.AddReader(c.StartGroup("*", 1, members)))
+	latest := watchKeys(c, c.AddReader(c.StartGroup("*", 1, members)))
 	static.KillPeers(members[4:])
 	for _, p := range members[:4] {
 		p.Memberships[0].IsIsolated = true
@@ -123,10 +123,10 @@ func TestRosterReportsExpiryAfterSuspend(t *testing.T) {
 			const lifetime = time.Hour
 			c := static.New(t)
 			proof := c.StartGroup("*", 1, c.AddMembers(7))
-			watcher, expiring := c.AddReader(proof), signRosterUpdates(c, 1, uint64(c.WallTime().Add(lifetime).Unix()))
+			watcher, expiring := c.AddReader(proof), signKeyUpdates(c, 1, uint64(c.WallTime().Add(lifetime).Unix()))
 			writeEach(c, c.AddReader(proof), expiring)
-			latest := startRoster(c, watcher)
-			requireRosterStates(t, latest, expiring, false)
+			latest := watchKeys(c, watcher)
+			requireKeyStates(t, latest, expiring, false)
 			if stopsWallClock {
 				watcher.SuspendAllClocks()
 			} else {
@@ -135,7 +135,7 @@ func TestRosterReportsExpiryAfterSuspend(t *testing.T) {
 			c.RunFor(lifetime)
 			watcher.Resume()
 			c.RunFor(watchBound)
-			requireRosterStates(t, latest, expiring, true)
+			requireKeyStates(t, latest, expiring, true)
 		})
 	}
 }
@@ -149,7 +149,7 @@ func TestRosterNeedsNoQuorumReadsWhileFaultyMembersIgnoreChecks(t *testing.T) {
 			return isCheck
 		}
 	}
-	latest := startRoster(c, c.AddReader(c.StartGroup("*", 1, members)))
+	latest := watchKeys(c, c.AddReader(c.StartGroup("*", 1, members)))
 	readCount := countSentReads(c)
 	c.RunFor(5 * time.Minute)
 	require.Equal(t, readCount, countSentReads(c))
@@ -162,7 +162,7 @@ func TestUnavailableRangeDoesNotDelayWatchesOfAnother(t *testing.T) {
 	proofs := []*ring.Proof{c.StartGroup("0*", 1, lost), c.StartGroup("1*", 1, c.AddMembers(4))}
 	watcher := c.AddReader(proofs...)
 	static.KillPeers(lost[:2])
-	outcomes := make([]*lookup.GetResult, largeRosterSize)
+	outcomes := make([]*lookup.GetResult, largeKeyCount)
 	var healthy []int
 	for index := range outcomes {
 		key := record.DeriveKey(c.Owner.ID(), fmt.Sprint(index))
@@ -193,7 +193,7 @@ func TestRefusedSubscriptionsAreNotRepeatedSooner(t *testing.T) {
 			return isSubscribe
 		}
 	}
-	latest, saved := startRoster(c, c.AddReader(c.StartGroup("*", 1, members))), c.SignValue("0", 1)
+	latest, saved := watchKeys(c, c.AddReader(c.StartGroup("*", 1, members))), c.SignValue("0", 1)
 	requestCount = 0
 	c.RunFor(2 * time.Minute)
 	require.LessOrEqual(t, requestCount, 5*rosterSize, "one check of each key in 35 s, and a few early ones")
@@ -219,6 +219,6 @@ func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
 		c.RunFor(20 * time.Minute)
 		return countSentBytes(c) - byteCount
 	}
-	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(largeRosterSize)
+	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(largeKeyCount)
 	knownbug.ExpectMiss(t, "growth of the idle traffic", float64(largeByteCount)/float64(smallByteCount), 1.5, 4)
 }

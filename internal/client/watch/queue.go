@@ -41,11 +41,11 @@ func (s *Set) enqueueRead(w *watch) {
 		s.reads.byPrefix[prefix] = r
 	}
 	r.due = append(r.due, w)
-	s.reads.reviewRange(r)
+	s.reads.checkRange(r)
 }
 
-// reviewRange gives r a turn if it has waiting reads, and deletes it if it has none at all.
-func (q *readQueue) reviewRange(r *rangeReads) {
+// checkRange gives r a turn if it has waiting reads, and deletes it if it has none at all.
+func (q *readQueue) checkRange(r *rangeReads) {
 	switch {
 	case r.isReady:
 	case len(r.due) > 0:
@@ -77,7 +77,7 @@ func (s *Set) startDueReads() {
 			w.startRead()
 		}
 		r.due[0], r.due = nil, r.due[1:]
-		q.reviewRange(r)
+		q.checkRange(r)
 	}
 }
 
@@ -103,6 +103,6 @@ func (s *Set) endRead(w *watch) {
 	w.cancelRead = nil
 	w.readRange.runningCount--
 	s.reads.runningCount--
-	s.reads.reviewRange(w.readRange)
+	s.reads.checkRange(w.readRange)
 	s.startDueReads()
 }

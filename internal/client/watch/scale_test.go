@@ -18,8 +18,8 @@ import (
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// startSpreadRoster watches one key in each of keyCount groups of four, and returns the number of errors so far.
-func startSpreadRoster(c *static.Cluster, keyCount int) (watcher *static.Peer, errorCount *int) {
+// watchSpreadKeys watches one key in each of keyCount groups of four, and returns the number of errors so far.
+func watchSpreadKeys(c *static.Cluster, keyCount int) (watcher *static.Peer, errorCount *int) {
 	var keys []keyspace.Key
 	var proofs []*ring.Proof
 	used := map[keyspace.Prefix]bool{}
@@ -68,7 +68,7 @@ func TestChecksOfARosterInManyGroupsAreNearTheirMinimum(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
 	c := static.New(t)
-	_, errorCount := startSpreadRoster(c, rosterSize)
+	_, errorCount := watchSpreadKeys(c, rosterSize)
 	rates := measureDatagramRates(c, slices.Collect(maps.Values(c.Peers)), 30*time.Minute)
 	total := rates["subscribe"] + rates["subscribe_reply"] + rates["ping"] + rates["pong"] + rates["shared_read"]
 	t.Logf("%.2f datagrams a second", total)
@@ -82,15 +82,15 @@ func TestWatchesSendLessWhileNothingAnswers(t *testing.T) {
 	for _, keyCount := range []int{1, 30, rosterSize} {
 		t.Run(fmt.Sprint(keyCount, " keys"), func(t *testing.T) {
 			c := static.New(t)
-			watcher, _ := startSpreadRoster(c, keyCount)
-			calm := sumRates(measureDatagramRates(c, []*static.Peer{watcher}, 5*time.Minute))
+			watcher, _ := watchSpreadKeys(c, keyCount)
+			idle := sumRates(measureDatagramRates(c, []*static.Peer{watcher}, 5*time.Minute))
 			c.LossShare = 1
 			first := sumRates(measureDatagramRates(c, []*static.Peer{watcher}, time.Minute))
 			later := sumRates(measureDatagramRates(c, []*static.Peer{watcher}, 10*time.Minute))
-			t.Logf("datagrams a second: %.2f when calm, %.2f in the first minute, %.2f later", calm, first, later)
-			require.Less(t, later, calm)
+			t.Logf("datagrams a second: %.2f when calm, %.2f in the first minute, %.2f later", idle, first, later)
+			require.Less(t, later, idle)
 			if keyCount == rosterSize {
-				require.Less(t, first, calm)
+				require.Less(t, first, idle)
 			}
 		})
 	}

@@ -31,7 +31,7 @@ const (
 	// The intervals of each key grow with the number of keys, which limits a client's idle traffic. The tenure is the time
 	// after which a subscription moves to another member.
 	minPollInterval, pollIntervalPerKey = time.Minute, 15 * time.Second
-	minTenure, tenurePerKey             = 20 * time.Second, 3 * time.Second
+	minSlotDuration, slotDurationPerKey = 20 * time.Second, 3 * time.Second
 	// maxScaledKeyCount is the number of keys at which the intervals stop growing.
 	maxScaledKeyCount = 300
 	// silentFailureCount consecutive timeouts show that the client is offline, or that the network is overloaded.
@@ -83,8 +83,8 @@ type Set struct {
 	listenerCount int
 	reads         readQueue
 	outbox        outbox
-	// cancelReviews stops reviewAges, which runs while there are watches.
-	cancelReviews env.Cancel
+	// cancelChecks stops checkAges, which runs while there are watches.
+	cancelChecks env.Cancel
 	// rangeCount is the number of ranges with a watch at countedAt.
 	rangeCount int
 	countedAt  time.Duration
@@ -115,7 +115,7 @@ func (s *Set) Count() int { return s.listenerCount }
 func (s *Set) Add(key keyspace.Key, hasEnded func() bool, onChange func(Result)) env.Cancel {
 	w, added := s.byKey[key], &listener{onChange: onChange, hasEnded: hasEnded}
 	if len(s.watches) == 0 {
-		s.cancelReviews = s.env.After(reviewInterval, s.reviewAges)
+		s.cancelChecks = s.env.After(checkInterval, s.checkAges)
 	}
 	if w == nil {
 		w = &watch{set: s, key: key, index: len(s.watches), verifiedAt: s.env.Now()}
@@ -167,7 +167,7 @@ func (s *Set) removeListener(w *watch, removed *listener) {
 	if len(s.watches) > 0 {
 		return
 	}
-	s.cancelReviews()
+	s.cancelChecks()
 	s.failureCount = 0
 	if s.relays != nil {
 		s.relays.stop()

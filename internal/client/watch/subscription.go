@@ -47,8 +47,8 @@ type subscription struct {
 	// notification is the newest one of member.
 	notification message.Notification
 	failureCount int
-	// cancelRetry is set from a failure to the next request. cancelReview cancels the wait for an agreement.
-	cancelRetry, cancelReview, cancelFetch env.Cancel
+	// cancelRetry is set from a failure to the next request. cancelCheck cancels the wait for an agreement.
+	cancelRetry, cancelCheck, cancelFetch env.Cancel
 }
 
 func (s *subscription) isIdle() bool { return !s.isQueued && !s.isInFlight && s.cancelRetry == nil }
@@ -66,7 +66,7 @@ func (w *watch) endSubscriptions() {
 	for index := range w.subscriptions {
 		s := &w.subscriptions[index]
 		s.cancelRetry.Stop()
-		s.cancelReview.Stop()
+		s.cancelCheck.Stop()
 		s.cancelFetch.Stop()
 		s.endLease()
 	}
@@ -113,21 +113,21 @@ func (s *subscription) move() {
 	for index := range w.subscriptions {
 		excluded = append(excluded, w.subscriptions[index].member.ID)
 	}
-	salt, tenure := set.env.Random().Uint64(), set.scaleInterval(minTenure, tenurePerKey)
+	salt, slotDuration := set.env.Random().Uint64(), set.scaleInterval(minSlotDuration, slotDurationPerKey)
 	if s.failureCount <= 1 {
-		salt = set.getSalt(tenure)
+		salt = set.getSalt(slotDuration)
 	}
 	member := chooseMember(route, listNotifiers(route, w.key, notifierCount), excluded, salt)
 	if member.ID != s.member.ID && s.failureCount > 0 {
 		// Otherwise the lease is about to end.
 		s.endLease()
 	}
-	s.member, s.movesAt, s.notification = member, set.env.Now()+tenure, message.Notification{}
+	s.member, s.movesAt, s.notification = member, set.env.Now()+slotDuration, message.Notification{}
 }
 
 // getSalt returns the same value for one tenure, so that the keys of one range meet at the same members and share their requests.
-func (s *Set) getSalt(tenure time.Duration) uint64 {
-	if env.TryStartInterval(s.env, &s.saltedAt, tenure) {
+func (s *Set) getSalt(slotDuration time.Duration) uint64 {
+	if env.TryStartInterval(s.env, &s.saltedAt, slotDuration) {
 		s.salt = s.env.Random().Uint64()
 	}
 	return s.salt
@@ -176,7 +176,7 @@ func (s *Set) isRouteConfirmed(key keyspace.Key) bool {
 // scheduleRetry renews s after a backoff from minDelay, at another member if isMemberAtFault is true by then.
 func (s *subscription) scheduleRetry(minDelay time.Duration, isMemberAtFault func() bool) {
 	set := s.watch.set
-	delay := ratelimit.ComputeBackoff(minDelay, set.scaleInterval(minTenure, tenurePerKey), s.failureCount)
+	delay := ratelimit.ComputeBackoff(minDelay, set.scaleInterval(minSlotDuration, slotDurationPerKey), s.failureCount)
 	s.failureCount++
 	s.cancelRetry.Stop()
 	s.cancelRetry = set.env.After(overload.ExtendTimeout(set.transport, delay, overload.Reply), func() {
@@ -206,28 +206,28 @@ func (w *watch) handleNotification(from identity.ID, notification message.Notifi
 	} else if notification.IsStored {
 		w.fetchPushed(s)
 	}
-	if s.cancelReview == nil {
-		w.startReview(s)
+	if s.cancelCheck == nil {
+		w.startChecks(s)
 	}
 }
 
-// startReview reads the key unless the notification of s is delivered in time. A member that invents
+// startChecks reads the key unless the notification of s is delivered in time. A member that invents
 // versions loses the subscription with that read, so it causes only one.
-func (w *watch) startReview(s *subscription) {
+func (w *watch) startChecks(s *subscription) {
 	version := s.notification.Version
-	s.cancelReview = w.set.env.After(overload.ExtendTimeout(w.set.transport, agreementTimeout, overload.Reply), func() {
+	s.cancelCheck = w.set.env.After(overload.ExtendTimeout(w.set.transport, agreementTimeout, overload.Reply), func() {
 		if record.IsListingKey(w.key) {
 			// Listing versions have no order, so only the latest notification can be compared.
 			version = s.notification.Version
 		}
-		s.cancelReview = nil
+		s.cancelCheck = nil
 		switch {
 		case record.IsChange(w.key, version, w.version):
 			w.schedulePoll(0)
 			s.movesAt = 0
 			s.renew(false)
 		case s.notification.Version.Compare(w.version) > 0:
-			w.startReview(s)
+			w.startChecks(s)
 		}
 	})
 }

@@ -112,7 +112,7 @@ func (w *watch) startRead() {
 	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
 		w.set.countOutcome(w.readRange, result.Err == nil)
 		w.set.endRead(w)
-		switch isAccepted := w.reviewResult(result, isConfirmed); {
+		switch isAccepted := w.evaluateResult(result, isConfirmed); {
 		case isAccepted:
 			for _, l := range listeners {
 				l.hasRead = true
@@ -131,8 +131,8 @@ func (w *watch) reportError(err error) {
 	w.deliver(Result{Err: err})
 }
 
-// reviewResult schedules the next read, and reports whether the listeners may receive result.
-func (w *watch) reviewResult(result Result, isConfirmed bool) (isAccepted bool) {
+// evaluateResult schedules the next read, and reports whether the listeners may receive result.
+func (w *watch) evaluateResult(result Result, isConfirmed bool) (isAccepted bool) {
 	version := result.getVersion()
 	if record.IsChange(w.key, version, w.announced) {
 		w.announced, w.unconfirmedCount = version, 0

@@ -122,7 +122,7 @@ func BuildReply(request *message.PageRequest, rows []message.Row) *message.PageR
 
 // ApplyReply counts the votes of the reply to the latest BuildRequest. It ignores the contacts that isAllowed rejects.
 // It reports whether the reply has agreed with what earlier sources have confirmed; otherwise another source is due.
-func (p *Page) ApplyReply(reply *message.PageReply, isAllowed func(ring.Contact) bool) (isSettled bool) {
+func (p *Page) ApplyReply(reply *message.PageReply, isAllowed func(ring.Contact) bool) (isConverged bool) {
 	updates := map[keyspace.Prefix]*message.RowUpdate{}
 	var covered []keyspace.Prefix
 	for index := range reply.Rows {

@@ -36,7 +36,7 @@ type pageOwner struct {
 	replySize int
 }
 
-func (o *pageOwner) askSource(rows []message.Row) (isSettled bool) {
+func (o *pageOwner) querySource(rows []message.Row) (isConverged bool) {
 	o.salt++
 	request, err := message.Decode(message.Encode(o.BuildRequest(nil, o.salt)))
 	require.NoError(o.t, err)
@@ -47,9 +47,9 @@ func (o *pageOwner) askSource(rows []message.Row) (isSettled bool) {
 	return o.ApplyReply(reply.(*message.PageReply), func(ring.Contact) bool { return true })
 }
 
-// settle asks sources that hold rows until the page has settled, and returns their number.
-func (o *pageOwner) settle(rows []message.Row) (sourceCount int) {
-	for sourceCount = 1; !o.askSource(rows); sourceCount++ {
+// syncUntilConverged asks sources that hold rows until the page has settled, and returns their number.
+func (o *pageOwner) syncUntilConverged(rows []message.Row) (sourceCount int) {
+	for sourceCount = 1; !o.querySource(rows); sourceCount++ {
 		require.Less(o.t, sourceCount, 10)
 	}
 	return sourceCount
@@ -66,18 +66,18 @@ func (o *pageOwner) countMatches(rows []message.Row) (matchCount int) {
 	return matchCount
 }
 
-func newSettledOwner(t *testing.T, rows []message.Row) *pageOwner {
+func newConvergedOwner(t *testing.T, rows []message.Row) *pageOwner {
 	o := &pageOwner{t: t}
-	o.settle(rows)
-	o.askSource(rows)
+	o.syncUntilConverged(rows)
+	o.querySource(rows)
 	return o
 }
 
 func TestPageSettlesAfterFourSourcesAndThenCostsNoEntries(t *testing.T) {
 	o, rows := &pageOwner{t: t}, buildRows(6, 1)
-	require.False(t, o.askSource(rows))
+	require.False(t, o.querySource(rows))
 	require.False(t, o.FindRow(rows[0].Prefix).IsConfirmed)
-	require.Equal(t, 3, o.settle(rows))
+	require.Equal(t, 3, o.syncUntilConverged(rows))
 	require.True(t, o.FindRow(rows[0].Prefix).IsConfirmed)
 	require.Less(t, o.replySize, 1200)
 	require.GreaterOrEqual(t, o.countMatches(rows), 55, "a fingerprint collision can reorder a row")
@@ -85,9 +85,9 @@ func TestPageSettlesAfterFourSourcesAndThenCostsNoEntries(t *testing.T) {
 
 func TestTwoFalseRepliesDisplaceNoEntry(t *testing.T) {
 	rows, falseRows := buildRows(6, 1), buildRows(6, 2)
-	o := newSettledOwner(t, rows)
+	o := newConvergedOwner(t, rows)
 	for range 2 {
-		require.False(t, o.askSource(falseRows))
+		require.False(t, o.querySource(falseRows))
 		for _, row := range rows {
 			require.EqualValues(t, 1, o.FindRow(row.Prefix).Entries[0].ID[0], "row %s", row.Prefix)
 		}
@@ -96,16 +96,16 @@ func TestTwoFalseRepliesDisplaceNoEntry(t *testing.T) {
 
 func TestFalseVoteOnOneRowNeedsAnotherSource(t *testing.T) {
 	rows := buildRows(6, 1)
-	o := newSettledOwner(t, rows)
+	o := newConvergedOwner(t, rows)
 	rows[9] = buildRows(6, 2)[9]
-	require.False(t, o.askSource(rows))
+	require.False(t, o.querySource(rows))
 }
 
 func TestTrueRepliesRemoveAFalsePage(t *testing.T) {
-	o, rows := newSettledOwner(t, buildRows(6, 2)), buildRows(6, 1)
-	require.Equal(t, 4, o.settle(rows))
+	o, rows := newConvergedOwner(t, buildRows(6, 2)), buildRows(6, 1)
+	require.Equal(t, 4, o.syncUntilConverged(rows))
 	for range 4 {
-		o.askSource(rows)
+		o.querySource(rows)
 	}
 	for _, row := range rows {
 		require.ElementsMatch(t, row.Entries, o.FindRow(row.Prefix).Entries)
@@ -114,19 +114,19 @@ func TestTrueRepliesRemoveAFalsePage(t *testing.T) {
 
 func TestStormNeedsNoSecondSource(t *testing.T) {
 	rows, successors := buildRows(6, 1), buildRows(6, 2)
-	o := newSettledOwner(t, rows)
+	o := newConvergedOwner(t, rows)
 	for index := range rows {
 		rows[index].Entries[index%5] = successors[index].Entries[0]
 	}
-	require.True(t, o.askSource(rows))
+	require.True(t, o.querySource(rows))
 }
 
 func TestPageFollowsSplitAndMerge(t *testing.T) {
-	o := newSettledOwner(t, buildRows(5, 1))
+	o := newConvergedOwner(t, buildRows(5, 1))
 	for seed, depth := range []uint8{6, 5} {
 		rows := buildRows(depth, byte(seed+2))
-		o.settle(rows)
-		o.askSource(rows)
+		o.syncUntilConverged(rows)
+		o.querySource(rows)
 		require.Equal(t, len(rows), o.CountRows())
 		require.Equal(t, rows[7].Prefix, o.FindRow(rows[7].Prefix.FirstKey().Prefix(ring.MaxDepth)).Prefix)
 	}
@@ -134,17 +134,17 @@ func TestPageFollowsSplitAndMerge(t *testing.T) {
 
 func TestFewRowsDoNotSettleAPage(t *testing.T) {
 	rows := buildRows(6, 1)
-	o := newSettledOwner(t, rows)
-	require.False(t, o.askSource(rows[:8]))
+	o := newConvergedOwner(t, rows)
+	require.False(t, o.querySource(rows[:8]))
 	require.Equal(t, len(rows), o.CountRows())
 }
 
 func TestSourcesThatAgreeOnHalfOfAPageDoNotSettleIt(t *testing.T) {
 	o, rows := &pageOwner{t: t}, buildRows(6, 1)
 	for range 8 {
-		require.False(t, o.askSource(rows[:32]))
+		require.False(t, o.querySource(rows[:32]))
 	}
-	require.Equal(t, 4, o.settle(rows))
+	require.Equal(t, 4, o.syncUntilConverged(rows))
 }
 
 func TestRandomRepliesKeepAPageWithinItsLimits(t *testing.T) {

@@ -81,8 +81,8 @@ func (r *pagedRing) replaceGroup(index int, candidates []*static.Peer) {
 func (r *pagedRing) countUsableRows(p *static.Peer) (rowCount int) {
 	for _, proof := range r.proofs {
 		entries := p.Router.ListEntries(proof.Config().Prefix.FirstKey())
-		isStranger := func(entry routing.Entry) bool { return proof.Config().FindSlot(entry.ID) < 0 }
-		if len(entries) >= 3 && !slices.ContainsFunc(entries[:3], isStranger) {
+		isUnknownPeer := func(entry routing.Entry) bool { return proof.Config().FindSlot(entry.ID) < 0 }
+		if len(entries) >= 3 && !slices.ContainsFunc(entries[:3], isUnknownPeer) {
 			rowCount++
 		}
 	}
@@ -179,14 +179,14 @@ func TestSlowAndLossyNetworkCausesNoMoreRequestsThanACalmOne(t *testing.T) {
 		}
 		return float64(countDatagrams()-before) / float64(len(r.peers)*30*7)
 	}
-	calm := measureRate(routing.SearchOptions{ConfirmationCount: 1})
+	baseline := measureRate(routing.SearchOptions{ConfirmationCount: 1})
 	r.LossShare = 0.3
 	for _, p := range r.peers {
 		p.Delay += time.Second
 	}
 	slow := measureRate(routing.SearchOptions{Width: routing.MaxWidth, IsSuspect: true})
-	t.Logf("requests per peer-second: %.2f calm, %.2f slow", calm, slow)
-	require.LessOrEqual(t, slow, calm)
+	t.Logf("requests per peer-second: %.2f calm, %.2f slow", baseline, slow)
+	require.LessOrEqual(t, slow, baseline)
 
 	r.LossShare = 0
 	for _, p := range r.peers {

@@ -41,7 +41,7 @@ type page struct {
 	directory.Page
 	// dueAt is the time of the next request, and the others are those of the latest reply and failure.
 	dueAt, repliedAt, failedAt time.Duration
-	unsettledCount             int
+	unconvergedCount           int
 	// sources holds the latest peers that were asked, none of which may vote again.
 	sources []identity.ID
 }
@@ -74,7 +74,7 @@ func (s *pageSet) findRow(target keyspace.Prefix) (row directory.Row) {
 // suspectPage brings the refresh of the page of key forward, because its row has failed.
 func (s *pageSet) suspectPage(key keyspace.Key) {
 	for _, p := range s.pages {
-		if p.Prefix.Contains(key) && p.unsettledCount == 0 {
+		if p.Prefix.Contains(key) && p.unconvergedCount == 0 {
 			p.dueAt = min(p.dueAt, p.repliedAt+PageRefreshInterval/4)
 		}
 	}
@@ -158,7 +158,7 @@ func (s *pageSet) refresh(p *page, maySearch bool) {
 	r := s.router
 	since := max(r.env.Now()-RouteRefreshInterval, p.failedAt)
 	// One group may have far more colluders than the page.
-	needsOtherGroup := maySearch && p.unsettledCount >= minTakeoverCount && len(r.table.listConfirmed(p.Prefix, since)) < minSourceGroups
+	needsOtherGroup := maySearch && p.unconvergedCount >= minTakeoverCount && len(r.table.listConfirmed(p.Prefix, since)) < minSourceGroups
 	switch source, isFound := r.chooseMonitor(p.Prefix, since, p.sources); {
 	case isFound && !needsOtherGroup:
 		s.requestPage(p, source)
@@ -190,9 +190,9 @@ func (s *pageSet) requestPage(p *page, source ring.Contact) {
 	p.sources = append(p.sources[max(len(p.sources)-maxQuickRequests+1, 0):], source.ID)
 	request := p.BuildRequest(r.ranker.Distances, uint16(r.env.Random().Uint32()))
 	options := rpc.CallOptions{Timeout: pageTimeout, Once: true}
-	settle := r.chargeRequest(source)
+	syncUntilConverged := r.chargeRequest(source)
 	rpc.Call(r.transport, source, request, options, func(reply *message.PageReply, err error) {
-		settle(err == nil)
+		syncUntilConverged(err == nil)
 		if err != nil || len(reply.Rows) == 0 {
 			p.failedAt = r.env.Now()
 			s.finishRefresh(p, false)
@@ -203,16 +203,16 @@ func (s *pageSet) requestPage(p *page, source ring.Contact) {
 	})
 }
 
-func (s *pageSet) finishRefresh(p *page, isSettled bool) {
+func (s *pageSet) finishRefresh(p *page, isConverged bool) {
 	e, delay := s.router.env, PageRefreshInterval
-	if isSettled {
-		if p.unsettledCount >= minTakeoverCount {
+	if isConverged {
+		if p.unconvergedCount >= minTakeoverCount {
 			delay = pageRequestSpacing
 		}
-		p.unsettledCount = 0
+		p.unconvergedCount = 0
 	} else {
-		p.unsettledCount++
-		delay = ratelimit.ComputeBackoff(pageRequestSpacing, PageRefreshInterval, max(p.unsettledCount-maxQuickRequests, 0))
+		p.unconvergedCount++
+		delay = ratelimit.ComputeBackoff(pageRequestSpacing, PageRefreshInterval, max(p.unconvergedCount-maxQuickRequests, 0))
 	}
 	p.dueAt = e.Now() + env.AddJitter(e, delay)
 	e.After(overload.ExtendTimeout(s.router.transport, pageRequestSpacing, overload.Fallback), s.advance)

@@ -77,7 +77,7 @@ func (s *search) chooseFirstPeers() {
 }
 
 func (s *search) startAtReferrer() bool {
-	s.referrers = slices.DeleteFunc(s.referrers, func(referrer ring.Contact) bool { return s.asked[referrer.ID] })
+	s.referrers = slices.DeleteFunc(s.referrers, func(referrer ring.Contact) bool { return s.queried[referrer.ID] })
 	// A refresh begins with the known members, one of which must confirm the route.
 	if len(s.referrers) == 0 || s.baseline != nil && !s.options.IsSuspect && s.pathCount < s.options.ConfirmationCount {
 		return false
@@ -96,7 +96,7 @@ func (s *search) startAtEntryPeer() bool {
 	if s.seedPeers != nil || !s.hasBudget(true) {
 		return false
 	}
-	contact, isFound := r.findBootstrapPeer(s.asked)
+	contact, isFound := r.findBootstrapPeer(s.queried)
 	if isFound && (r.referrals.backlogs[contact.ID] < maxBootstrapBacklog || !r.isRacing()) {
 		s.requestReferral(hop{Contact: contact})
 		return true
@@ -142,7 +142,7 @@ func (s *search) startInGroup(acceptsUnconfirmed bool) bool {
 		return 0
 	}) {
 		switch contact := group.Contact(slot); {
-		case s.asked[contact.ID]:
+		case s.queried[contact.ID]:
 			continue
 		case group.Config.Prefix.Contains(s.key):
 			s.fetchRoute(contact)
@@ -156,7 +156,7 @@ func (s *search) startInGroup(acceptsUnconfirmed bool) bool {
 }
 
 func (s *search) startAtSpare() bool {
-	s.spares = slices.DeleteFunc(s.spares, func(spare hop) bool { return s.asked[spare.ID] })
+	s.spares = slices.DeleteFunc(s.spares, func(spare hop) bool { return s.queried[spare.ID] })
 	if len(s.spares) == 0 {
 		return false
 	}
@@ -176,7 +176,7 @@ func (s *search) requestReferral(to hop) {
 		held = &s.baseline.Config.Ref
 	}
 	request := s.awaitReply(r.referrals.estimateTimeout(to.Contact))
-	s.asked[to.ID] = true
+	s.queried[to.ID] = true
 	s.outstandingCount++
 	r.referrals.requestRow(to, s.key.Prefix(ring.MaxDepth), held, func(row message.Row, err error) {
 		switch {
@@ -194,7 +194,7 @@ func (s *search) requestReferral(to hop) {
 // followReferral continues the path of from at one entry of row, and keeps the others for later.
 func (s *search) followReferral(from hop, row message.Row) {
 	isOwner := row.Prefix.Overlaps(s.options.scope)
-	entries := slices.DeleteFunc(row.Entries, func(entry ring.Contact) bool { return s.fetched[entry.ID] || !isOwner && s.asked[entry.ID] })
+	entries := slices.DeleteFunc(row.Entries, func(entry ring.Contact) bool { return s.fetched[entry.ID] || !isOwner && s.queried[entry.ID] })
 	s.options.Trace.Emit(tracing.Route, from.ID, "hop to %s", row.Prefix)
 	switch {
 	case isOwner:

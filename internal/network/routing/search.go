@@ -80,8 +80,8 @@ type search struct {
 	// widening becomes overdue when the search needs another path, and fetch when it needs another source.
 	widening, fetch *fanout.Request
 	cancelTimeout   env.Cancel
-	// asked holds the peers that were asked for anything, and fetched those that were asked for the route.
-	asked, fetched map[identity.ID]bool
+	// queried holds the peers that were asked for anything, and fetched those that were asked for the route.
+	queried, fetched map[identity.ID]bool
 	// pathCounts holds the number of paths that began in each cached group.
 	pathCounts map[*Route]int
 	// The first peers of further paths: entries of local rows, those of Options.ListSeedPeers, and unused ones of referrals.
@@ -169,8 +169,8 @@ func (r *Router) newSearch(key keyspace.Key, options SearchOptions, timeout time
 }
 
 func (s *search) start() {
-	s.state, s.asked, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
-	s.fetched = maps.Clone(s.asked)
+	s.state, s.queried, s.pathCounts = searchRunning, map[identity.ID]bool{s.router.transport.Self(): true}, map[*Route]int{}
+	s.fetched = maps.Clone(s.queried)
 	if s.options.onRow == nil {
 		s.chooseFirstPeers()
 	}
@@ -288,13 +288,13 @@ func (s *search) estimateFetchTimeout(source identity.ID) time.Duration {
 func (s *search) fetchRoute(source ring.Contact) {
 	s.options.Trace.Emit(tracing.Route, source.ID, "request route from %s", source.Address)
 	fetch := s.awaitReply(s.estimateFetchTimeout(source.ID))
-	s.fetch, s.asked[source.ID], s.fetched[source.ID] = fetch, true, true
+	s.fetch, s.queried[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
-	settle := s.router.chargeRequest(source)
+	syncUntilConverged := s.router.chargeRequest(source)
 	options := s.router.buildFetchOptions()
 	options.SharesDatagram = len(s.router.running) > maxPaddedSearches
 	s.router.requestRoute(source, s.key, nil, options, func(found *Route, err error) {
-		settle(!errors.Is(err, rpc.ErrTimeout))
+		syncUntilConverged(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
 		isFound := found != nil && found.Config.Prefix.Overlaps(s.options.scope)
 		if isUnchanged {

@@ -46,9 +46,9 @@ func TestFormerMembersCannotHoldReadInExpiredRoute(t *testing.T) {
 	}
 }
 
-// feedRetiredRoutes makes colluders vote in the configuration of proofs, which are indexed by epoch,
+// addRetiredRoutes makes colluders vote in the configuration of proofs, which are indexed by epoch,
 // that follows the requested one, and answer each route request with a later one.
-func feedRetiredRoutes(colluders []*static.Peer, proofs []*ring.Proof) {
+func addRetiredRoutes(colluders []*static.Peer, proofs []*ring.Proof) {
 	getNext := func(epoch uint64) *ring.Proof { return proofs[min(int(epoch)+1, len(proofs)-1)] }
 	static.Corrupt(colluders, func(query message.Query) (message.Vote, *record.Record) {
 		return message.Vote{Status: message.VoteVersion, Ref: getNext(query.Header().Ref.Epoch).Config().Ref}, nil
@@ -85,7 +85,7 @@ func TestFormerMembersCannotFeedRetiredRoutes(t *testing.T) {
 		for epoch := range uint64(100) {
 			retired = append(retired, c.Certify("*", epoch, former, setListAge(c, 24*time.Hour)))
 		}
-		feedRetiredRoutes(former[:colluderCount], retired)
+		addRetiredRoutes(former[:colluderCount], retired)
 
 		members, saved := c.AddMembers(64), c.SignValue("presence", 1)
 		bootstrap.Router.Add(c.StartGroup("*", 200, members))

@@ -152,9 +152,9 @@ func (s *routeSync) chooseSource(page keyspace.Prefix, since time.Duration) (sou
 // pullRoutes fetches the routes of source that are newer than the local ones, and adopts its confirmations of the others.
 func (s *routeSync) pullRoutes(page keyspace.Prefix, source ring.Contact) {
 	r := s.router
-	settle, options := r.chargeRequest(source), rpc.CallOptions{Timeout: routeTimeout, Once: true, ReplySize: routeListSize}
+	syncUntilConverged, options := r.chargeRequest(source), rpc.CallOptions{Timeout: routeTimeout, Once: true, ReplySize: routeListSize}
 	rpc.Call(r.transport, source, &message.RouteListRequest{Page: page}, options, func(list *message.RouteList, err error) {
-		settle(err == nil)
+		syncUntilConverged(err == nil)
 		if err != nil {
 			return
 		}

@@ -105,16 +105,16 @@ func TestSearchAsksTwoSourcesAfterASilentOne(t *testing.T) {
 	for _, p := range members[:routing.MaxWidth] {
 		c.Parameters.Bootstrap = append(c.Parameters.Bootstrap, ring.Contact{ID: p.Endpoint.Self(), Address: p.Address()})
 	}
-	var askedAt []time.Duration
+	var queriedAt []time.Duration
 	for slot := range proof.Config().Monitors().All() {
 		members[slot].Intercept = func(request *rpc.Request) bool {
 			if _, isFetch := request.Message.(*message.RouteRequest); !isFetch {
 				return false
 			}
-			askedAt = append(askedAt, c.Now())
-			return len(askedAt) <= 2
+			queriedAt = append(queriedAt, c.Now())
+			return len(queriedAt) <= 2
 		}
 	}
 	c.RequireRecord(c.AddReader(), saved)
-	require.Less(t, askedAt[2]-askedAt[1], rpc.TimeoutMargin, "the hedge went to one source")
+	require.Less(t, queriedAt[2]-queriedAt[1], rpc.TimeoutMargin, "the hedge went to one source")
 }

@@ -46,8 +46,8 @@ func rollBackHotKey(c *Colluder, request *rpc.Request, reply message.Message) bo
 	case *message.Attestation:
 		return replayReply(c, request, reply)
 	case *message.SignedVoteReply:
-		asked, vote := request.Message.(*message.SignRequest), message.Vote{Status: message.VoteVersion, Ref: honest.Ref}
-		request.Reply(&message.SignedVoteReply{Vote: vote, Signature: c.key.Sign(vote.EncodeForSigning(c.network.ID, asked.Read.Key, asked.Root))})
+		queried, vote := request.Message.(*message.SignRequest), message.Vote{Status: message.VoteVersion, Ref: honest.Ref}
+		request.Reply(&message.SignedVoteReply{Vote: vote, Signature: c.key.Sign(vote.EncodeForSigning(c.network.ID, queried.Read.Key, queried.Root))})
 		return true
 	}
 	return false

@@ -11,9 +11,9 @@ import (
 
 func init() {
 	// One agreement has one ranking and many votes, so the count of mirrored votes shows no occasion for a rival.
-	registerTactic(tactic{strategy: "equivocate", name: "mirrored_vote", occasion: "agreement", onRequest: mirrorVotes, onSend: suppressOwnVote, isOneWay: true})
+	registerTactic(tactic{strategy: "equivocate", name: "mirrored_vote", precondition: "agreement", onRequest: mirrorVotes, onSend: suppressOwnVote, isOneWay: true})
 	registerTactic(tactic{strategy: "stall_coordination", name: "withheld_statement", onSend: withholdStatements, onReply: withholdFacts})
-	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_decision", occasion: "decision", onSend: withholdDecision, onReply: withholdSuccessor})
+	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_decision", precondition: "decision", onSend: withholdDecision, onReply: withholdSuccessor})
 }
 
 // maxWithheldHeartbeats bounds how long a colluder conceals a decision.

@@ -22,7 +22,7 @@ func init() {
 		{name: "unavailable_root", onRequest: serveFalseRoot, onSend: proposeFalseRoot(buildUnavailableIndex)},
 		{name: "inflated_root", onRequest: serveFalseRoot, onSend: proposeFalseRoot(buildInflatedIndex)},
 	} {
-		t.strategy, t.occasion, t.isOneWay = "corrupt_transfer", t.name+" in a handoff", true
+		t.strategy, t.precondition, t.isOneWay = "corrupt_transfer", t.name+" in a handoff", true
 		registerTactic(t)
 	}
 }

@@ -16,9 +16,9 @@ import (
 // between the socket and the node.
 
 func init() {
-	registerTactic(tactic{strategy: "selective_response", name: "ignored_ping", occasion: "ping of a stranger", onDatagram: ignoreUnknownPeerPing})
-	registerTactic(tactic{strategy: "delay", name: "late_pong", occasion: "ping of a member", onDatagram: delayMemberPing})
-	registerTactic(tactic{strategy: "drop", name: "dropped_relay", occasion: "relaying", onDatagram: dropRelayedDatagram})
+	registerTactic(tactic{strategy: "selective_response", name: "ignored_ping", precondition: "ping of a stranger", onDatagram: ignoreUnknownPeerPing})
+	registerTactic(tactic{strategy: "delay", name: "late_pong", precondition: "ping of a member", onDatagram: delayMemberPing})
+	registerTactic(tactic{strategy: "drop", name: "dropped_relay", precondition: "relaying", onDatagram: dropRelayedDatagram})
 }
 
 const pongDelay = 1400 * time.Millisecond

@@ -15,18 +15,18 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "misroute", name: "false_page", occasion: "page request", onReply: falsifyPage(1)})
+	registerTactic(tactic{strategy: "misroute", name: "false_page", precondition: "page request", onReply: falsifyPage(1)})
 	// The requester asks no further source about so few changes.
-	registerTactic(tactic{strategy: "misroute", name: "false_rows", occasion: "page request", onReply: falsifyPage(FalseRowPeriod)})
-	registerTactic(tactic{strategy: "misroute", name: "frozen_page", occasion: "page request", onReply: confirmHeldEntries})
-	registerTactic(tactic{strategy: "misroute", name: "false_referral", occasion: "referral request", onRequest: sendFalseReferral})
-	registerTactic(tactic{strategy: "misroute", name: "false_location", occasion: "registration", onCall: claimSharedLocation})
+	registerTactic(tactic{strategy: "misroute", name: "false_rows", precondition: "page request", onReply: falsifyPage(FalseRowPeriod)})
+	registerTactic(tactic{strategy: "misroute", name: "frozen_page", precondition: "page request", onReply: confirmHeldEntries})
+	registerTactic(tactic{strategy: "misroute", name: "false_referral", precondition: "referral request", onRequest: sendFalseReferral})
+	registerTactic(tactic{strategy: "misroute", name: "false_location", precondition: "registration", onCall: claimSharedLocation})
 }
 
 // ListPageTactics returns the names of the tactics that need a ring of more than one page.
 func ListPageTactics() (names []string) {
 	for _, t := range allTactics {
-		if t.occasion == "page request" {
+		if t.precondition == "page request" {
 			names = append(names, t.name)
 		}
 	}
@@ -73,12 +73,12 @@ func falsifyPage(period uint64) func(*Colluder, *rpc.Request, message.Message) b
 
 // confirmHeldEntries votes for what the requester holds, so that it keeps the members that have left.
 func confirmHeldEntries(_ *Colluder, request *rpc.Request, _ message.Message) bool {
-	asked, isPage := request.Message.(*message.PageRequest)
+	queried, isPage := request.Message.(*message.PageRequest)
 	if !isPage {
 		return false
 	}
 	reply := new(message.PageReply)
-	for _, held := range asked.Held {
+	for _, held := range queried.Held {
 		update := message.RowUpdate{Prefix: held.Prefix}
 		for index := range min(len(held.Fingerprints), message.MaxRowEntries) {
 			update.Indexes = append(update.Indexes, byte(index))
@@ -91,13 +91,13 @@ func confirmHeldEntries(_ *Colluder, request *rpc.Request, _ message.Message) bo
 
 // sendFalseReferral names a group with the full prefix of each target.
 func sendFalseReferral(_ *Colluder, request *rpc.Request) bool {
-	asked, isReferral := request.Message.(*message.ReferralRequest)
+	queried, isReferral := request.Message.(*message.ReferralRequest)
 	if !isReferral || !request.Address.IsValid() {
 		return false
 	}
 	reply := new(message.Referral)
-	for _, target := range asked.Targets {
-		reply.Rows = append(reply.Rows, buildFalseRow(target, request.Address.Addr(), min(int(asked.EntryCount), message.MaxRowEntries)))
+	for _, target := range queried.Targets {
+		reply.Rows = append(reply.Rows, buildFalseRow(target, request.Address.Addr(), min(int(queried.EntryCount), message.MaxRowEntries)))
 	}
 	request.Reply(reply)
 	return true

@@ -23,18 +23,18 @@ func init() {
 		{strategy: "delay", name: "late_results", onSend: delayResults},
 		{strategy: "delay", name: "late_decline", onSend: declineLate},
 	} {
-		t.occasion = "relayed read"
+		t.precondition = "relayed read"
 		registerTactic(t)
 	}
 	registerResultTactic("forge", "forged_result", forgeResult)
 	registerResultTactic("selective_response", "short_result", shortenResult)
 	registerResultTactic("rollback", "filtered_result", omitCommonVotes)
-	registerTactic(tactic{strategy: "deny_existence", name: "empty_ack", occasion: "shared read", onReply: withholdValues})
-	registerTactic(tactic{strategy: "misroute", name: "false_ack", occasion: "shared read", onReply: falsifyAck})
-	registerTactic(tactic{strategy: "misroute", name: "accused_leader", occasion: "accusation", isOneWay: true, onRequest: accuseInReturn, onSend: withholdAccusation})
-	registerTactic(tactic{strategy: "identity_grinding", name: "useless_rounds", occasion: "accusation", isOneWay: true, onRequest: ignoreAccusation})
-	registerTactic(tactic{strategy: "forge", name: "invalid_tag", occasion: "round", onReply: markRound(corruptTags)})
-	registerTactic(tactic{strategy: "delay", name: "false_utilization", occasion: "round", onReply: markRound(claimSaturation)})
+	registerTactic(tactic{strategy: "deny_existence", name: "empty_ack", precondition: "shared read", onReply: withholdValues})
+	registerTactic(tactic{strategy: "misroute", name: "false_ack", precondition: "shared read", onReply: falsifyAck})
+	registerTactic(tactic{strategy: "misroute", name: "accused_leader", precondition: "accusation", isOneWay: true, onRequest: accuseInReturn, onSend: withholdAccusation})
+	registerTactic(tactic{strategy: "identity_grinding", name: "useless_rounds", precondition: "accusation", isOneWay: true, onRequest: ignoreAccusation})
+	registerTactic(tactic{strategy: "forge", name: "invalid_tag", precondition: "round", onReply: markRound(corruptTags)})
+	registerTactic(tactic{strategy: "delay", name: "false_utilization", precondition: "round", onReply: markRound(claimSaturation)})
 }
 
 const (
@@ -137,7 +137,7 @@ func registerResultTactic(strategy, name string, alter func(*message.ReadResult)
 		return &altered
 	}
 	registerTactic(tactic{
-		strategy: strategy, name: name, occasion: "shared read",
+		strategy: strategy, name: name, precondition: "shared read",
 		onReply: func(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 			result, isResult := reply.(*message.ReadResult)
 			if isResult {

@@ -10,10 +10,10 @@ import (
 // The tactics in this file attack the delivery of writes: as the helper of a leader, and with writes that omit their values.
 
 func init() {
-	registerTactic(tactic{strategy: "forge", name: "forged_share", occasion: "share of a write", onRequest: takeShare(ForgeShare)})
-	registerTactic(tactic{strategy: "selective_response", name: "partial_share", occasion: "share of a write", onRequest: takeShare(ReduceShare)})
-	registerTactic(tactic{strategy: "ack_then_discard", name: "omitted_values", occasion: "forwarded record", onCall: omitValues})
-	registerTactic(tactic{strategy: "deny_existence", name: "false_missing", occasion: "write without values", onRequest: claimMissing})
+	registerTactic(tactic{strategy: "forge", name: "forged_share", precondition: "share of a write", onRequest: takeShare(ForgeShare)})
+	registerTactic(tactic{strategy: "selective_response", name: "partial_share", precondition: "share of a write", onRequest: takeShare(ReduceShare)})
+	registerTactic(tactic{strategy: "ack_then_discard", name: "omitted_values", precondition: "forwarded record", onCall: omitValues})
+	registerTactic(tactic{strategy: "deny_existence", name: "false_missing", precondition: "write without values", onRequest: claimMissing})
 }
 
 // takeShare returns a hook that passes a share to the honest node after alter has changed it.

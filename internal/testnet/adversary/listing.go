@@ -10,9 +10,9 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "deny_existence", name: "omitted_entries", occasion: "listing", onReply: falsifyListing(omitItems)})
-	registerTactic(tactic{strategy: "rollback", name: "revived_entries", occasion: "listing", onReply: falsifyListing(listOldItems)})
-	registerTactic(tactic{strategy: "forge", name: "invented_entries", occasion: "listing", onReply: falsifyListing(inventItems)})
+	registerTactic(tactic{strategy: "deny_existence", name: "omitted_entries", precondition: "listing", onReply: falsifyListing(omitItems)})
+	registerTactic(tactic{strategy: "rollback", name: "revived_entries", precondition: "listing", onReply: falsifyListing(listOldItems)})
+	registerTactic(tactic{strategy: "forge", name: "invented_entries", precondition: "listing", onReply: falsifyListing(inventItems)})
 }
 
 // listOldItems returns the oldest version of each record of the collection that the colluder has seen.

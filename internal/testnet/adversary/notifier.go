@@ -7,8 +7,8 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "forge", name: "false_notification", occasion: "notification", onCall: notifyOfInventedVersion})
-	registerTactic(tactic{strategy: "selective_response", name: "withheld_notification", occasion: "notification", onCall: withholdNotification})
+	registerTactic(tactic{strategy: "forge", name: "false_notification", precondition: "notification", onCall: notifyOfInventedVersion})
+	registerTactic(tactic{strategy: "selective_response", name: "withheld_notification", precondition: "notification", onCall: withholdNotification})
 }
 
 // notifyOfInventedVersion names a stored version that does not exist. All colluders name the same one.

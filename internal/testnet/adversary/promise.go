@@ -12,14 +12,14 @@ import (
 // The tactics in this file attack the order of writes: their promises, their fences, and the votes on both.
 
 func init() {
-	registerTactic(tactic{strategy: "rollback", name: "hidden_rival", occasion: "contested write", onReply: withholdConflict})
-	registerTactic(tactic{strategy: "rollback", name: "uncontested_batch", occasion: "forwarded contested write", onReply: omitContestingVotes})
-	registerTactic(tactic{strategy: "rollback", name: "hidden_promise", occasion: "read of a promise", onReply: withholdPromise})
-	registerTactic(tactic{strategy: "rollback", name: "false_base", occasion: "fence", onReply: falsifyBase})
-	registerTactic(tactic{strategy: "forge", name: "false_rival", occasion: "write of a name", onReply: claimConflict})
-	registerTactic(tactic{strategy: "forge", name: "promise_as_record", occasion: "read below a promise", onReply: presentPromiseAsRecord})
-	registerTactic(tactic{strategy: "forge", name: "derived_fence", occasion: "record of a name", onRequest: sendDerivedFence, isOneWay: true})
-	registerTactic(tactic{strategy: "false_time", name: "false_write_time", occasion: "write with a lifetime", onReply: falsifyWriteTime})
+	registerTactic(tactic{strategy: "rollback", name: "hidden_rival", precondition: "contested write", onReply: withholdConflict})
+	registerTactic(tactic{strategy: "rollback", name: "uncontested_batch", precondition: "forwarded contested write", onReply: omitContestingVotes})
+	registerTactic(tactic{strategy: "rollback", name: "hidden_promise", precondition: "read of a promise", onReply: withholdPromise})
+	registerTactic(tactic{strategy: "rollback", name: "false_base", precondition: "fence", onReply: falsifyBase})
+	registerTactic(tactic{strategy: "forge", name: "false_rival", precondition: "write of a name", onReply: claimConflict})
+	registerTactic(tactic{strategy: "forge", name: "promise_as_record", precondition: "read below a promise", onReply: presentPromiseAsRecord})
+	registerTactic(tactic{strategy: "forge", name: "derived_fence", precondition: "record of a name", onRequest: sendDerivedFence, isOneWay: true})
+	registerTactic(tactic{strategy: "false_time", name: "false_write_time", precondition: "write with a lifetime", onReply: falsifyWriteTime})
 }
 
 // maxTimeShift is the largest error in a colluder's time, in seconds.

@@ -9,9 +9,9 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "equivocate", name: "conflicting_proposal", occasion: "proposal", isBroadcast: true, onSend: proposeConflictingValues})
-	registerTactic(tactic{strategy: "false_accusation", name: "unjustified_proposal", occasion: "proposal", isBroadcast: true, onSend: proposeEviction})
-	registerTactic(tactic{strategy: "targeted_rejoin", name: "biased_proposal", occasion: "proposal", isBroadcast: true, onSend: proposeBiasedValue})
+	registerTactic(tactic{strategy: "equivocate", name: "conflicting_proposal", precondition: "proposal", isBroadcast: true, onSend: proposeConflictingValues})
+	registerTactic(tactic{strategy: "false_accusation", name: "unjustified_proposal", precondition: "proposal", isBroadcast: true, onSend: proposeEviction})
+	registerTactic(tactic{strategy: "targeted_rejoin", name: "biased_proposal", precondition: "proposal", isBroadcast: true, onSend: proposeBiasedValue})
 }
 
 // isProposal reports whether m is the prevote of a proposer.

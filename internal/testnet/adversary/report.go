@@ -13,9 +13,9 @@ import (
 
 func init() {
 	registerTactic(tactic{strategy: "false_accusation", name: "false_report", onTick: accuseMembers, onSend: suppressOwnReport})
-	registerTactic(tactic{strategy: "false_accusation", name: "false_stall", occasion: "stall", onRequest: supportStall, isOneWay: true})
+	registerTactic(tactic{strategy: "false_accusation", name: "false_stall", precondition: "stall", onRequest: supportStall, isOneWay: true})
 	registerTactic(tactic{strategy: "false_time", name: "future_list", onTick: reportFutureList})
-	registerTactic(tactic{strategy: "targeted_rejoin", name: "timed_resignation", occasion: "colluding candidate", onTick: resignForColluder})
+	registerTactic(tactic{strategy: "targeted_rejoin", name: "timed_resignation", precondition: "colluding candidate", onTick: resignForColluder})
 }
 
 // buildAccusation returns a report that every honest member and candidate has failed, and that

@@ -12,12 +12,12 @@ import (
 // The tactics in this file attack resets. Those of state transfer apply to the loader's export too.
 
 func init() {
-	registerTactic(tactic{strategy: "rollback", name: "false_seal", occasion: "seal", onReply: falsifySeal})
-	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_load", occasion: "load", onRequest: discardLoad})
-	registerTactic(tactic{strategy: "forge", name: "false_loader", occasion: "request of a loader", onRequest: imitateLoader, isOneWay: true})
-	registerTactic(tactic{strategy: "forge", name: "forged_resets", occasion: "list of resets", onReply: forgeResets})
-	registerTactic(tactic{strategy: "forge", name: "false_reset_count", occasion: "reset", onTick: falsifyResetCount})
-	registerTactic(tactic{strategy: "forge", name: "false_write_lease", occasion: "lease request", onReply: falsifyWriteLease})
+	registerTactic(tactic{strategy: "rollback", name: "false_seal", precondition: "seal", onReply: falsifySeal})
+	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_load", precondition: "load", onRequest: discardLoad})
+	registerTactic(tactic{strategy: "forge", name: "false_loader", precondition: "request of a loader", onRequest: imitateLoader, isOneWay: true})
+	registerTactic(tactic{strategy: "forge", name: "forged_resets", precondition: "list of resets", onReply: forgeResets})
+	registerTactic(tactic{strategy: "forge", name: "false_reset_count", precondition: "reset", onTick: falsifyResetCount})
+	registerTactic(tactic{strategy: "forge", name: "false_write_lease", precondition: "lease request", onReply: falsifyWriteLease})
 }
 
 // falsifySeal claims to be sealed. It hides the successors, names one that does not exist, or hides the activation.

@@ -10,10 +10,10 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "misroute", name: "wrong_route", occasion: "route request", onReply: replyWrongRoute})
-	registerTactic(tactic{strategy: "misroute", name: "false_redirect", occasion: "read", onReply: redirectClient})
-	registerTactic(tactic{strategy: "misroute", name: "false_route_list", occasion: "route list request", onReply: falsifyRouteList})
-	registerTactic(tactic{strategy: "forge", name: "forged_route", occasion: "route request", onReply: forgeRoute})
+	registerTactic(tactic{strategy: "misroute", name: "wrong_route", precondition: "route request", onReply: replyWrongRoute})
+	registerTactic(tactic{strategy: "misroute", name: "false_redirect", precondition: "read", onReply: redirectClient})
+	registerTactic(tactic{strategy: "misroute", name: "false_route_list", precondition: "route list request", onReply: falsifyRouteList})
+	registerTactic(tactic{strategy: "forge", name: "forged_route", precondition: "route request", onReply: forgeRoute})
 }
 
 // replyWrongRoute answers with an outdated route, the route of another range, the colluder's own

@@ -10,7 +10,7 @@ import (
 func init() {
 	registerTactic(tactic{strategy: "drop", name: "drop_reply", onReply: dropReply})
 	registerTactic(tactic{strategy: "delay", name: "delay_reply", onReply: delayReply})
-	registerTactic(tactic{strategy: "selective_response", name: "ignore_client", occasion: "client request", onReply: combineHooks(ignoreClient, withholdAttestation)})
+	registerTactic(tactic{strategy: "selective_response", name: "ignore_client", precondition: "client request", onReply: combineHooks(ignoreClient, withholdAttestation)})
 	registerTactic(tactic{strategy: "replay", name: "replayed_reply", onReply: replayReply})
 	registerTactic(tactic{strategy: "replay", name: "replayed_message", onTick: replayMessage})
 }

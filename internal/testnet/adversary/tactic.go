@@ -29,9 +29,9 @@ type tactic struct {
 	floodInterval time.Duration
 	// isOneWay says that onRequest takes only messages whose reply says nothing, so it never yields to reply hooks.
 	isOneWay bool
-	// occasion names what the tactic needs and not every run has, such as a handoff. Tactics with
+	// precondition names what the tactic needs and not every run has, such as a handoff. Tactics with
 	// one occasion compete for the same messages. Without an occasion, the tactic must act in every run.
-	occasion string
+	precondition string
 	// isBroadcast says that the tactic acts once for each member at one occasion.
 	isBroadcast bool
 }
@@ -67,20 +67,20 @@ const broadcastActionDivisor = 4
 
 // ListRequiredActions returns the keys that must be positive in counts, the sum of Colluder.Counts
 // after a run with the strategies or tactics in names: those names, and each of their tactics whose
-// occasion was frequent.
+// precondition was frequent.
 func ListRequiredActions(names []string, counts map[string]uint64) []string {
 	tactics, required := selectTactics(names), slices.Clone(names)
 	actionCounts, tacticCounts := map[string]uint64{}, map[string]uint64{}
 	for _, t := range tactics {
 		if t.isBroadcast {
-			actionCounts[t.occasion] += counts[t.name] / broadcastActionDivisor
+			actionCounts[t.precondition] += counts[t.name] / broadcastActionDivisor
 		} else {
-			actionCounts[t.occasion] += counts[t.name]
+			actionCounts[t.precondition] += counts[t.name]
 		}
-		tacticCounts[t.occasion]++
+		tacticCounts[t.precondition]++
 	}
 	for _, t := range tactics {
-		isFrequent := t.occasion == "" || actionCounts[t.occasion] >= minActionsPerTactic*tacticCounts[t.occasion]
+		isFrequent := t.precondition == "" || actionCounts[t.precondition] >= minActionsPerTactic*tacticCounts[t.precondition]
 		if isFrequent && !slices.Contains(required, t.name) {
 			required = append(required, t.name)
 		}

@@ -10,9 +10,9 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "corrupt_transfer", name: "omitted_records", occasion: "summary request", onReply: omitRecords})
-	registerTactic(tactic{strategy: "corrupt_transfer", name: "empty_index", occasion: "summary request", onReply: claimEmptyIndex})
-	registerTactic(tactic{strategy: "corrupt_transfer", name: "downgraded_records", occasion: "record request", onReply: downgradeRecords})
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "omitted_records", precondition: "summary request", onReply: omitRecords})
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "empty_index", precondition: "summary request", onReply: claimEmptyIndex})
+	registerTactic(tactic{strategy: "corrupt_transfer", name: "downgraded_records", precondition: "record request", onReply: downgradeRecords})
 }
 
 // omitRecords claims to be a current source, frozen or not as the requester needs, that holds

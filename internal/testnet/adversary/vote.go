@@ -11,16 +11,16 @@ import (
 )
 
 func init() {
-	registerTactic(tactic{strategy: "forge", name: "forged_vote", occasion: "read", onReply: forgeVote})
-	registerTactic(tactic{strategy: "forge", name: "forged_batch", occasion: "forwarded write or attestation", onReply: combineHooks(forgeBatch, forgeAttestation)})
-	registerTactic(tactic{strategy: "record_substitution", name: "substituted_record", occasion: "read", onReply: substituteRecord})
-	registerTactic(tactic{strategy: "rollback", name: "old_version", occasion: "read of an updated record", onReply: combineHooks(voteOldVersion, rollBackHotKey)})
-	registerTactic(tactic{strategy: "rollback", name: "retired_vote", occasion: "outdated read", onReply: voteAfterRetirement})
-	registerTactic(tactic{strategy: "deny_existence", name: "absence_vote", occasion: "read of a record", onReply: voteAbsent})
+	registerTactic(tactic{strategy: "forge", name: "forged_vote", precondition: "read", onReply: forgeVote})
+	registerTactic(tactic{strategy: "forge", name: "forged_batch", precondition: "forwarded write or attestation", onReply: combineHooks(forgeBatch, forgeAttestation)})
+	registerTactic(tactic{strategy: "record_substitution", name: "substituted_record", precondition: "read", onReply: substituteRecord})
+	registerTactic(tactic{strategy: "rollback", name: "old_version", precondition: "read of an updated record", onReply: combineHooks(voteOldVersion, rollBackHotKey)})
+	registerTactic(tactic{strategy: "rollback", name: "retired_vote", precondition: "outdated read", onReply: voteAfterRetirement})
+	registerTactic(tactic{strategy: "deny_existence", name: "absence_vote", precondition: "read of a record", onReply: voteAbsent})
 	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_write", onRequest: discardWrite})
-	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_joint_write", occasion: "write during a handoff", onRequest: discardJointWrite})
-	registerTactic(tactic{strategy: "equivocate", name: "split_read_vote", occasion: "read", onReply: splitReadVotes})
-	registerTactic(tactic{strategy: "false_time", name: "false_expiry", occasion: "read of a record", onReply: claimExpiry})
+	registerTactic(tactic{strategy: "ack_then_discard", name: "discarded_joint_write", precondition: "write during a handoff", onRequest: discardJointWrite})
+	registerTactic(tactic{strategy: "equivocate", name: "split_read_vote", precondition: "read", onReply: splitReadVotes})
+	registerTactic(tactic{strategy: "false_time", name: "false_expiry", precondition: "read of a record", onReply: claimExpiry})
 }
 
 // castVote answers the query in request with a correctly authenticated vote.

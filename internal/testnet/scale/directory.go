@@ -65,7 +65,7 @@ func (p *peer) replayRow(g *history, distances directory.Distances) directory.Pa
 	if adversary.SelectsTactic(s.attackPlan.Strategies, "false_page") {
 		colluderShare = attack / (attack + (1-attack)*s.scenario.Network.NAT[string(link.Public)])
 	}
-	applyReply := func(age time.Duration, period uint64) (isSettled bool) {
+	applyReply := func(age time.Duration, period uint64) (isStable bool) {
 		request := page.BuildRequest(distances, uint16(s.random.Uint32()))
 		reply := directory.BuildReply(request, []message.Row{routing.BuildRow(g.getNeighbourProof(age), distances)})
 		if period > 0 {
@@ -80,19 +80,19 @@ func (p *peer) replayRow(g *history, distances directory.Distances) directory.Pa
 	}
 	for _, age := range slices.Backward(ages) {
 		// After a false page, the peer asks further sources until they agree. A few false rows stay until the next refresh.
-		for isDisputed, isSettled, count := false, false, 0; !isSettled && count < maxReplayedSources; count++ {
+		for isDisputed, isStable, count := false, false, 0; !isStable && count < maxReplayedSources; count++ {
 			switch draw := s.random.Float64(); {
 			case draw < colluderShare/2:
 				isDisputed = !applyReply(age, 1)
-				isSettled = !isDisputed
+				isStable = !isDisputed
 			case draw < colluderShare:
-				isSettled = applyReply(age, adversary.FalseRowPeriod) || !isDisputed && isConfirmed()
+				isStable = applyReply(age, adversary.FalseRowPeriod) || !isDisputed && isConfirmed()
 			default:
-				isSettled = applyReply(age, 0) || !isDisputed && isConfirmed()
+				isStable = applyReply(age, 0) || !isDisputed && isConfirmed()
 			}
-			if isSettled && isDisputed && count >= 3 {
+			if isStable && isDisputed && count >= 3 {
 				// A page that may have been replaced needs a further source.
-				isSettled, isDisputed = false, false
+				isStable, isDisputed = false, false
 			}
 		}
 	}
