@@ -43,6 +43,34 @@ func TestFailuresShareAnEpoch(t *testing.T) {
 	n.RequireAllSaved()
 }
 
+func TestMembersThatAreLateInAHandoffStartNoEpochForOneFailure(t *testing.T) {
+	slowtest.Skip(t)
+	const groupSize = 2 * ring.ListsPerTerm
+	n := startNetwork(t, groupSize+8, groupSize, 0, cluster.DisableRotation)
+	n.RunFor(time.Minute)
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members := listMembersBySlot(n, config)
+	// Over a third of the monitors obtain no checkpoint. They are no collectors of it.
+	late := members[10:17]
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
+		_, isCheckpoint := m.(*message.Checkpoint)
+		return isCheckpoint
+	}
+	n.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {
+		_, isPoll := m.(*message.CheckpointRequest)
+		_, isSummary := m.(*message.SummaryRequest)
+		return (isPoll || isSummary) && slices.Contains(late, peer)
+	}
+	n.StopPeers(members[groupSize-2:])
+	require.True(t, n.RunUntil(2*time.Minute, late[0].VotesPartially))
+
+	cluster.CrashPeers(members[groupSize-3 : groupSize-2])
+	n.RunFor(2 * time.Minute)
+	for _, status := range members[0].Groups.Statuses() {
+		require.LessOrEqual(t, status.Config.Epoch, config.Epoch+1)
+	}
+}
+
 func TestMembersKeepTheirSlotsThroughAShortSharedOutage(t *testing.T) {
 	const groupSize = 2 * ring.ListsPerTerm
 	n := startNetwork(t, groupSize+8, groupSize, 0)

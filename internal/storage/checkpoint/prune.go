@@ -16,7 +16,7 @@ import (
 const (
 	// maxPageKeyCount limits the local keys of one page, so that its filter usually fits a datagram.
 	maxPageKeyCount = 1024
-	// sampleSize members are asked about one page. If most of them lack minRareKeyCount of its keys,
+	// sampleSize members are asked about one page. If all of them lack minRareKeyCount of its keys,
 	// the filters of all members cost less than the transfer of such records to all members.
 	sampleSize      = 3
 	minRareKeyCount = 4
@@ -101,15 +101,16 @@ func (g page) addFilter(filter keyFilter, threshold int) (keys []keyspace.Key) {
 	return keys
 }
 
-// takeSample starts the pruning if most of the sampled members lack threshold keys of one page.
+// takeSample starts the pruning if all sampled members lack threshold keys of one page. Two of three may be colluders.
 func (p *pruner) takeSample(threshold int) {
 	h := p.signer.handoff
 	sample, picker, queried, rareKeyCount := p.buildPage(h.env.Random().Uint64()), h.sync.NewPicker(h.predecessor), ring.Slots(0), 0
-	for range min(sampleSize, h.predecessor.Size()-1) {
+	sampleCount := min(sampleSize, h.predecessor.Size()-1)
+	for range sampleCount {
 		slot := picker.PickSlot(queried)
 		queried = queried.With(slot)
 		p.requestFilter(slot, sample.prefix, 0, func(filter keyFilter) {
-			rareKeyCount += len(sample.addFilter(filter, sampleSize/2+1))
+			rareKeyCount += len(sample.addFilter(filter, sampleCount))
 			if rareKeyCount >= threshold {
 				p.startPruning()
 			}

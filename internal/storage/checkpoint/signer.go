@@ -181,9 +181,7 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 		latest.onIndex = func(index store.Index, hints []statesync.Entry, source ring.Contact) {
 			latest.cancel.Stop()
 			// Other members fetch the index from their collector, even if that cannot sign it.
-			if r := h.publishRoot(index, hints, source); h.takeover != nil {
-				h.takeover.prefetchRecords(r)
-			}
+			h.publishRoot(index, hints, source)
 			latest.reply = g.sign(index)
 			reply(latest.reply)
 		}

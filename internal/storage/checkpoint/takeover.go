@@ -15,9 +15,6 @@ import (
 	"pollen.example/pollen/internal/storage/store"
 )
 
-// maxPrefetchCount limits what a colluding proposer can make one member store without a checkpoint.
-const maxPrefetchCount = 64
-
 // durationPerRecord is the time that each missing record adds to a takeover, while all members fetch.
 const durationPerRecord = 40 * time.Millisecond
 
@@ -27,9 +24,9 @@ type takeover struct {
 	handoff     *handoff
 	subscribers []*func()
 	// pickers choose among the members of the predecessor and of the successor.
-	pickers                    [2]*statesync.Picker
-	cancelPoll, cancelPrefetch env.Cancel
-	cancels                    []env.Cancel
+	pickers    [2]*statesync.Picker
+	cancelPoll env.Cancel
+	cancels    []env.Cancel
 	// hasFetched is set by the first checkpoint. A colluder could sign ever more that nobody can complete.
 	hasFetched bool
 }
@@ -110,22 +107,10 @@ func (t *takeover) startDownload(r *root) {
 	}))
 }
 
-func (t *takeover) listMissing(r *root) []statesync.Entry {
-	current := t.handoff.sync.Store.Snapshot()
-	return statesync.ListNewer(statesync.ListChanges(current, r.index, t.handoff.predecessor.Prefix), current)
-}
-
-// prefetchRecords fetches the records of the first proposal while its signatures are collected.
-func (t *takeover) prefetchRecords(r *root) {
-	if h, missing := t.handoff, t.listMissing(r); t.cancelPrefetch == nil && len(t.cancels) == 0 && len(missing) <= maxPrefetchCount {
-		t.cancelPrefetch = h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {})
-	}
-}
-
 func (t *takeover) fetchRecords(r *root) {
 	h := t.handoff
-	missing := t.listMissing(r)
-	t.cancelPrefetch.Stop()
+	current := h.sync.Store.Snapshot()
+	missing := statesync.ListNewer(statesync.ListChanges(current, r.index, h.predecessor.Prefix), current)
 	if !t.hasFetched {
 		t.hasFetched = true
 		h.postponeFallbacks(min(2*stepDelay+time.Duration(len(missing))*durationPerRecord, 2*callTimeout))
@@ -140,7 +125,6 @@ func (t *takeover) fetchRecords(r *root) {
 
 func (t *takeover) stop() {
 	t.cancelPoll()
-	t.cancelPrefetch.Stop()
 	for _, cancel := range t.cancels {
 		cancel()
 	}
