@@ -138,7 +138,7 @@ func (g *Manager) joinPredecessors(v *view) {
 // publishRoute hands v to the router once it can answer reads in place of its predecessors.
 // A client that learned it earlier would wait for the handoff although they still answer.
 func (s *services) publishRoute(v *view) {
-	if v.proof != nil && v.proof != v.routedProof && (v.isActive() || v.config.Origin == ring.OriginRecovery || v.certifyReady() != nil) {
+	if v.proof != nil && v.proof != v.routedProof && (v.config.Origin == ring.OriginRecovery || s.isSwitchDue(v)) {
 		// A membership outlasts the revocation of its proof, which a thief may have signed.
 		v.routedProof = v.proof
 		if !v.hasOldSignature(s.network) || v.proof.Verify(s.network) == nil {

@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/membership/stored"
+	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/serving/replica"
 	"pollen.example/pollen/internal/storage/statesync"
@@ -119,9 +120,34 @@ func (m *membership) advanceHandoff() {
 	}
 }
 
+// isSwitchDue reports whether v takes the reads of its predecessors over. Its first ready quorum may include colluders, and the
+// others cannot vote there until it is active. So after a long takeover they get more time, unless writes wait for the handoff.
+func (s *services) isSwitchDue(v *view) bool {
+	if v.isActive() || v.certifyReady() == nil {
+		return v.isActive()
+	}
+	if len(v.predecessors) != 1 || listJointSlots(v.predecessors[0].config, v.config) == 0 {
+		return true
+	}
+	m, now := v.member, s.env.Now()
+	if m == nil {
+		m = v.predecessors[0].member
+	}
+	if m == nil {
+		return true
+	}
+	if v.switchAt == 0 {
+		duration := now - max(m.createdAt, m.frozenAt)
+		v.switchAt = now + min(max(duration-timing.RoundTimeout, 0)/3, s.timing.Grace)
+	}
+	if now < v.switchAt {
+		m.scheduleTick(v.switchAt - now)
+	}
+	return now >= v.switchAt
+}
+
 func (m *membership) retireIfSuccessorsAreReady() {
-	isReady := func(v *view) bool { return v.isActive() || v.certifyReady() != nil }
-	if !m.state.Has(lifecycle.Retired) && m.areAllReplacements(isReady) {
+	if !m.state.Has(lifecycle.Retired) && m.areAllReplacements(m.isSwitchDue) {
 		m.state.Add(lifecycle.Retired)
 	}
 	if m.state.Has(lifecycle.Retired) {

@@ -77,6 +77,32 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 	}
 }
 
+func TestMembersRetireOnlyAfterTheTakeoversThatCloselyFollowTheQuorum(t *testing.T) {
+	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
+	n.RunFor(time.Minute)
+	previous := n.WaitUntilHealthy(time.Second)[0]
+	members := n.listMembersForLateTakeover(previous)
+	late := members[1]
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
+		_, isCheckpoint := m.(*message.Checkpoint)
+		return isCheckpoint
+	}
+	n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		_, isPoll := m.(*message.CheckpointRequest)
+		request, isSummary := m.(*message.SummaryRequest)
+		switch {
+		case !isPoll && (!isSummary || request.Prefix.Length > 0):
+			return 0
+		case peer == late:
+			return 9 * time.Second
+		}
+		return 8 * time.Second
+	}
+	members[0].Leave()
+	require.True(t, n.RunUntil(time.Minute, func() bool { return n.HasMembership(func(status group.Status) bool { return status.Retired }) }))
+	require.True(t, slices.ContainsFunc(late.Groups.Statuses(), func(status group.Status) bool { return status.Config.Epoch > previous.Epoch && status.Ready }))
+}
+
 func TestMemberThatSignedARootIsFrozenAfterACrash(t *testing.T) {
 	n := startNetwork(t, 16, 10, 0)
 	n.RunFor(time.Minute)

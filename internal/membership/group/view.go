@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -26,6 +27,8 @@ type view struct {
 	predecessors []*view
 	pool         gossip.Pool
 	activation   []*ring.Certificate
+	// switchAt is when reads move here from the predecessors. It is zero until a quorum is ready.
+	switchAt time.Duration
 	// observed holds only the highest known lock, and only while needsLockOfOthers.
 	observed agreement.State
 	// member is nil unless the local peer holds a slot.

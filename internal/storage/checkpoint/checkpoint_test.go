@@ -167,7 +167,7 @@ func TestHandoffOfManyPartialUpdatesSendsLittleTwice(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
 	for seed := range uint64(4) {
-		require.Less(t, measureHandoffOverhead(t, seed+1), 3.0)
+		require.Less(t, measureHandoffOverhead(t, seed+1), 2.7)
 	}
 }
 
