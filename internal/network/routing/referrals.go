@@ -19,8 +19,8 @@ const (
 	batchInterval = 2 * time.Millisecond
 	// burstEntryCount is the size of the rows for several keys.
 	burstEntryCount = 4
-	// rowUploadTime is what one such row takes at half the default upload limit.
-	rowUploadTime = 3 * time.Millisecond
+	// rowUploadTime is what one such row takes at the default upload limit.
+	rowUploadTime = 1500 * time.Microsecond
 	// maxPaddedBatches limits the requests that spend upload to save a round trip.
 	maxPaddedBatches = 2
 )

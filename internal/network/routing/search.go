@@ -213,7 +213,7 @@ func (s *search) finish() {
 func (s *search) awaitReply(timeout time.Duration) *fanout.Request {
 	if s.options.isBackground {
 		timeout *= 4
-	} else if s.options.Width == 1 {
+	} else if s.options.Width == 1 && s.options.onRow == nil {
 		// In a large burst, a needless request costs a NAT mapping.
 		timeout += timeout / 2
 	}

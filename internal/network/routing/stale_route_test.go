@@ -126,3 +126,19 @@ func TestOnlyExpiredRouteStartsWalkAndStillServesWithoutIt(t *testing.T) {
 		require.Equal(t, requestCount, reader.Endpoint.Stats().Sent["referral_request"].Datagrams)
 	}
 }
+
+func TestBootstrapPeerReplacesARouteWhoseMembersAreGone(t *testing.T) {
+	c := static.New(t)
+	former, members, saved := c.AddMembers(7), c.AddMembers(7), c.SignValue("presence", 1)
+	static.KillPeers(former)
+	proof := c.StartGroup("*", 9, members)
+	c.StoreRecord(saved, members)
+	// Only a seed peer of the bootstrap peer knows the current members.
+	bootstrap := c.AddClient(routing.Options{IsPeer: true, ListSeedPeers: func() []ring.Contact {
+		return []ring.Contact{proof.Config().Contact(0)}
+	}})
+	bootstrap.Router.Add(c.Certify("*", 1, former))
+	c.Parameters.Bootstrap = []ring.Contact{{Address: bootstrap.Address()}}
+	c.RunFor(time.Minute)
+	c.RequireRecord(c.AddReader(), saved)
+}

@@ -117,8 +117,8 @@ func (s *routeSync) runRound() {
 			route.usedAt, routeCount = r.env.Now(), routeCount+1
 		}
 		missing = append(missing, r.listMissingRanges(page)...)
-		if source, isFound := s.chooseSource(page, since); isFound && r.hasBudget(false, true) {
-			s.pullRoutes(page, source)
+		if source, isFound := r.chooseMonitor(page, since, nil); isFound {
+			s.pullPage(page, source)
 		}
 	}
 	s.idleCount++
@@ -137,25 +137,34 @@ func (s *routeSync) runRound() {
 	}
 }
 
-// chooseSource returns a random monitor of page. Every peer holds the only page of a small ring, so a seed peer replaces
-// a monitor of the local groups there. A group that a partition or a reset has left behind thereby meets the others.
-func (s *routeSync) chooseSource(page keyspace.Prefix, since time.Duration) (source ring.Contact, isFound bool) {
+// pullPage pulls from monitor. Every peer holds the only page of a small ring, so a seed peer replaces a monitor there that is silent,
+// or in a local group. A peer whose routes are obsolete, or a group that a reset has left behind, thereby meets the others.
+func (s *routeSync) pullPage(page keyspace.Prefix, monitor ring.Contact) {
 	r := s.router
-	source, isFound = r.chooseMonitor(page, since, nil)
-	isOwnMonitor := slices.ContainsFunc(r.listOwnRoutes(), func(own *Route) bool { return own.hasMonitor(source.ID) })
-	if seedPeers := r.options.ListSeedPeers(); isOwnMonitor && page.Length == 0 && len(seedPeers) > 0 {
-		source = seedPeers[r.env.Random().IntN(len(seedPeers))]
+	seedPeers := r.options.ListSeedPeers()
+	if page.Length > 0 || len(seedPeers) == 0 {
+		s.pullRoutes(page, monitor, func() {})
+		return
 	}
-	return source, isFound
+	pullFromSeedPeer := func() { s.pullRoutes(page, seedPeers[r.env.Random().IntN(len(seedPeers))], func() {}) }
+	if slices.ContainsFunc(r.listOwnRoutes(), func(own *Route) bool { return own.hasMonitor(monitor.ID) }) {
+		pullFromSeedPeer()
+	} else {
+		s.pullRoutes(page, monitor, pullFromSeedPeer)
+	}
 }
 
 // pullRoutes fetches the routes of source that are newer than the local ones, and adopts its confirmations of the others.
-func (s *routeSync) pullRoutes(page keyspace.Prefix, source ring.Contact) {
+func (s *routeSync) pullRoutes(page keyspace.Prefix, source ring.Contact, onFailure func()) {
 	r := s.router
+	if !r.hasBudget(false, true) {
+		return
+	}
 	syncUntilConverged, options := r.chargeRequest(source), rpc.CallOptions{Timeout: routeTimeout, Once: true, ReplySize: routeListSize}
 	rpc.Call(r.transport, source, &message.RouteListRequest{Page: page}, options, func(list *message.RouteList, err error) {
 		syncUntilConverged(err == nil)
 		if err != nil {
+			onFailure()
 			return
 		}
 		fetchCount := 0
