@@ -20,6 +20,6 @@ func (t relayingTransport) IsUrgent() bool {
 func (m *membership) mayCopyInBackground() bool {
 	newcomers := m.listNewMembers()
 	missing := newcomers | m.getReports().ListVacant() | m.detector.ListUnresponsive(m.config)
-	isHandoffLate := !m.isActive() && m.env.Now()-m.createdAt > m.timing.Heartbeat
+	isHandoffLate := !m.isActive() && m.env.Now()-m.createdAt > m.timing.Stall
 	return m.config.Origin == ring.OriginChange && newcomers.Has(m.slot) && !isHandoffLate && !m.stalled && missing.Count() <= (m.config.FaultLimit()+1)/2
 }

@@ -111,25 +111,26 @@ func (f *fetch) resumeWorker(worker, missCount int) {
 		return
 	}
 	f.workers[worker] = nil
-	idleCount := 0
-	for _, cancel := range f.workers {
-		if cancel == nil {
-			idleCount++
-		}
-	}
-	keyCount := message.MaxKeyCount
-	if f.owner == nil {
-		// A random supplier lacks most of the records that differ among the members.
-		keyCount = message.MaxBulkKeyCount
-	}
+	isWorking := false
 	for index, cancel := range f.workers {
-		if cancel == nil && f.requestBatch(index, keyCount, missCount) {
-			idleCount--
+		if cancel != nil || f.requestBatch(index, missCount) {
+			isWorking = true
 		}
 	}
-	if idleCount == len(f.workers) {
+	if !isWorking {
 		f.finish(nil)
 	}
+}
+
+// chooseKeyCount returns the size of a request to slot.
+func (f *fetch) chooseKeyCount(slot int) int {
+	switch p := f.picker; {
+	case f.owner != nil && !p.hasDirectPath(slot) && p.Config.Reachable().Count() >= minDirectCount:
+		return relayedKeyCount
+	case f.owner != nil && p.window.growth <= 0:
+		return message.MaxKeyCount
+	}
+	return message.MaxBulkKeyCount
 }
 
 // takeBatch removes up to keyCount entries that the store lacks from the queue.
@@ -143,7 +144,7 @@ func (f *fetch) takeBatch(keyCount int) (batch []Entry) {
 }
 
 // requestBatch reports whether there was something to request.
-func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
+func (f *fetch) requestBatch(worker, missCount int) bool {
 	if len(f.queue) > 0 && f.picker.window.isFull() {
 		f.workers[worker] = f.picker.window.await(func() { f.resumeWorker(worker, missCount) })
 		return true
@@ -154,12 +155,7 @@ func (f *fetch) requestBatch(worker, keyCount, missCount int) bool {
 	}
 	s, picker, slot := f.service, f.picker, f.chooseSlot(missCount)
 	options := rpc.CallOptions{Timeout: cmp.Or(f.minTimeout, minTimeout), Bulk: f.owner != nil}
-	if options.Bulk && !picker.hasDirectPath(slot) && picker.Config.Reachable().Count() >= minDirectCount {
-		keyCount = relayedKeyCount
-	} else if options.Bulk && picker.window.growth > 0 {
-		keyCount = message.MaxBulkKeyCount
-	}
-	batch = append(batch, f.takeBatch(keyCount-1)...)
+	batch = append(batch, f.takeBatch(f.chooseKeyCount(slot)-1)...)
 	request, sentAt := buildBatchRequest(batch), s.Env.Now()
 	request.Bulk, request.IsBackground = options.Bulk, options.Bulk && f.owner.isBackground()
 	request.IsOptional = request.IsBackground && picker.maySpareMore()
