@@ -23,6 +23,8 @@ const (
 	minAckTimeout = 250 * time.Millisecond
 	// silenceTimeout applies while no entry has answered, because the cause may be a queue.
 	silenceTimeout = 1200 * time.Millisecond
+	// relaySlack is for the queues of the few relays of a group without enough reachable members.
+	relaySlack = 300 * time.Millisecond
 	// repeatTimeout is how long a delegation waits for further results after one that has not ended it.
 	repeatTimeout = 150 * time.Millisecond
 	// A delegation adds hedgeCount entries when its result is late, and up to maxReplacements for those that fail.
@@ -93,6 +95,9 @@ func (c *Collector) startDelegation(calls []*Call, isBusy bool, onEnded func()) 
 	d := &delegation{collector: c, calls: calls, reader: voteauth.NewReader(c.networkID, c.env.Random()), isBusy: isBusy, openCallCount: len(calls), onEnded: onEnded}
 	d.hedger = fanout.NewHedger(c.env, c.transport, d.advance)
 	d.slack = c.estimateSlack()
+	if target := calls[0].target; target != nil && target.Route.HasRelayedMonitors() {
+		d.slack += relaySlack
+	}
 	d.buildRequest()
 	// The entries cannot verify a result, so they may go on choosing the leader whose result was of no use.
 	first, previous := calls[0], calls[0].delegate.latest
@@ -220,8 +225,8 @@ func (d *delegation) findFastestReply() (fastest time.Duration) {
 	return fastest
 }
 
-// restartResultWait bases the timeouts on the replies so far. The hedge is cheap, and follows the lower median of the
-// times that the entries have named. If even the nearest entry is slow, so are the members.
+// restartResultWait bases the timeouts on the median of the times that the entries have named. If even the nearest
+// entry is slow, so are the members.
 func (d *delegation) restartResultWait() {
 	var times []time.Duration
 	for _, e := range d.entries {
@@ -232,8 +237,8 @@ func (d *delegation) restartResultWait() {
 	slices.Sort(times)
 	hedgeDelay, timeout := silenceTimeout, silenceTimeout
 	if rtt := min(d.findFastestReply(), overload.MaxQueueDelay); len(times) > 0 {
-		hedgeDelay = max(times[(len(times)-1)/2], rtt+minResultTime)
-		timeout = hedgeDelay + max(times[len(times)/2], 3*rtt) + rtt
+		hedgeDelay = rtt + times[len(times)/2]
+		timeout = hedgeDelay + max(times[len(times)/2], 3*rtt)
 	}
 	d.hedgeWait.End()
 	d.resultWait.End()
@@ -366,6 +371,7 @@ func (d *delegation) replaceEntries() {
 	calls, missingCount, limit := d.listOpenCalls(), d.width, min(2*d.width, maxReplacements)
 	if !d.hedgeWait.IsPending() && d.isAnswered() {
 		missingCount, limit = missingCount+min(hedgeCount, d.width), limit+hedgeCount
+		d.request.IsLate = !d.hasResult()
 	}
 	for _, e := range d.entries {
 		if (e.isWorking() || e.isRefused) && (!d.hasWithheldRoute(e) || d.isSupplyPending() && e.unverified == nil) {

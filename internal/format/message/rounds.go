@@ -130,6 +130,8 @@ type SharedRead struct {
 	// ShedLevel is as in QueryHeader, and IsFallback as in Read.
 	ShedLevel  uint8
 	IsFallback bool
+	// IsLate says that other entries have not delivered in time. Their leader may be the cause.
+	IsLate bool
 	// NeedsNoQuorum says that the keys are those of blobs, so an entry that stores all of them starts no round.
 	NeedsNoQuorum bool
 	// Known has the version that the client holds of each key. NeedsValues asks for the records that are newer.
@@ -149,7 +151,7 @@ func (m *SharedRead) Code(c *wire.Codec) {
 	}
 	wire.Uint(c, &m.ShedLevel)
 	c.Require(m.ShedLevel <= MaxShedLevel, "shed level exceeds MaxShedLevel")
-	c.Flags(&m.IsFallback, &m.NeedsNoQuorum, &m.NeedsValues)
+	c.Flags(&m.IsFallback, &m.NeedsNoQuorum, &m.NeedsValues, &m.IsLate)
 	wire.Slice(c, &m.Known, MaxReadKeys)
 	c.Require(len(m.Known) == len(m.Keys), "version and key counts differ")
 }

@@ -37,9 +37,8 @@ func TestCongestedEntryLeadsNoRoundUntilItRecovers(t *testing.T) {
 	require.Zero(t, static.CountSent(congested, "round")+static.CountSent(congested, "read_ack"))
 
 	congested[0].Delay = oneWayDelay
-	// The entries of its first read suspect it for this long. Their next reads make them withdraw that.
-	g.RunFor(20 * time.Minute)
-	g.runReads(2, time.Second)
+	g.RunFor(time.Minute)
+	g.runReads(1, time.Second)
 	require.Positive(t, static.CountSent(congested, "round"))
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
@@ -32,8 +33,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		request.Reply(&message.ReadAck{})
 		return
 	}
-	s.checkOverload(false)
-	s.announceAccusation(config)
+	s.checkOverload(config, false)
 	if len(m.Entries) > 1 && !request.IsLocal && s.isDispensable(config) {
 		// The client replaces a silent entry before any reply would reach it.
 		return
@@ -69,7 +69,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		s.startRead(read, m, isPooled)
 	}
 	ack := &message.ReadAck{IsMember: true, IsStandby: isStandby, Ref: config.Ref}
-	ack.ResultMillis = message.ToMillis(s.computeHold(isPooled && len(m.Entries) > 0, 0) + computeAllowance(s.load.roundTime))
+	ack.ResultMillis = message.ToMillis(s.computeHold(isPooled && len(m.Entries) > 0, 0) + computeAllowance(s.getRoundTime()) + rpc.AssumedRTT)
 	for index, vote := range votes {
 		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
 	}
@@ -124,21 +124,29 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead, isPooled boo
 			read.entries = append(read.entries, slot)
 		}
 	}
-	s.routeRead(read)
+	// Faulty entries can make a client hedge early.
+	s.routeRead(read, m.IsLate && read.delay >= s.computeHold(isPooled, 0)+minRoundAllowance)
 }
 
 // routeRead passes read to the most trusted candidate that has the capacity. Those of a near read begin with its entries.
-func (s *Server) routeRead(read *servedRead) {
-	distrust, candidates := s.rateCandidates(read.config), listPoolCandidates(read.config)
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(distrust[a], distrust[b]) })
-	limit := max(convictionWeight, distrust[candidates[0]]+1)
+// A late read passes over the first, so that a second leader races it.
+func (s *Server) routeRead(read *servedRead, isLate bool) {
+	weights := s.rateCandidates(read.config)
+	candidates := weights.sortSlots(listPoolCandidates(read.config), overloadWeight-1)
+	limit := max(overloadWeight, weights[candidates[0]])
 	if !read.isPooled {
-		// Faulty monitors can put a small weight on every honest one.
-		usual := distrust[candidates[len(candidates)/3]]
-		candidates = append(slices.DeleteFunc(slices.Clone(read.entries), func(slot int) bool { return distrust[slot] > usual }), candidates...)
+		candidates = append(weights.sortSlots(slices.Clone(read.entries), accusationWeight/2), candidates...)
 	}
 	for _, slot := range candidates {
-		if distrust[slot] < limit && s.offerRead(read, slot) {
+		switch {
+		case weights[slot] > limit || !s.mayAccept(read, slot):
+		case isLate:
+			isLate, read.declined = false, read.declined.With(slot)
+		case read.config.Members[slot].ID == s.transport.Self():
+			s.leadRead(read, s.computeHold(read.isPooled, read.delay))
+			return
+		default:
+			s.relayRead(read, slot)
 			return
 		}
 	}
@@ -161,21 +169,19 @@ func listPoolCandidates(config *ring.Config) []int {
 	return slots
 }
 
-// offerRead makes the member in slot the leader of read unless it lacks the capacity, and reports whether it has.
-func (s *Server) offerRead(read *servedRead, slot int) bool {
-	id := read.config.Members[slot].ID
+// mayAccept reports whether the member in slot probably runs, and has the capacity to lead read.
+func (s *Server) mayAccept(read *servedRead, slot int) bool {
+	id, now := read.config.Members[slot].ID, s.env.Now()
 	switch {
-	case id == s.transport.Self():
-		if !s.acceptsRead(read.id) {
-			return false
-		}
-		s.leadRead(read, s.computeHold(read.isPooled, read.delay))
-	case read.declined.Has(slot) || !s.mayAccept(read, id):
+	case read.declined.Has(slot):
 		return false
-	default:
-		s.relayRead(read, slot)
+	case id == s.transport.Self():
+		return s.acceptsRead(read.id)
+	case read.config.Monitors().Has(read.config.FindSlot(s.transport.Self())) && hasMissedHeartbeats(s.transport.GetLink(id), now):
+		return false
 	}
-	return true
+	state := &s.openPeer(id).asLeader
+	return !env.IsRecent(state.advertisedAt, now, shareLifetime) || isInShare(read.id, id, state.share)
 }
 
 // deliverResult sends result to the clients of read. Only the first complete result ends the read.

@@ -43,8 +43,7 @@ func (s *Server) handleRelayedRead(request *rpc.Request, m *message.RelayedRead)
 	}
 	slot := -1
 	if config != nil {
-		s.checkOverload(true)
-		s.announceAccusation(config)
+		s.checkOverload(config, true)
 		slot = config.FindSlot(request.From)
 	}
 	switch {
@@ -76,7 +75,7 @@ func (s *Server) leadRead(read *servedRead, hold time.Duration) {
 	}
 	read.isLed = true
 	if read.voteCount > 0 {
-		s.startRound([]*servedRead{read})
+		s.startRound(read.config, []*servedRead{read})
 		return
 	}
 	ref, size := read.config.Ref, s.estimateSize(read)
@@ -114,7 +113,7 @@ func (s *Server) flushQueue(ref ring.Ref, q *queue) {
 	reads := q.reads
 	q.cancelStart.Stop()
 	*q = queue{startedAt: s.env.Now(), cancelStart: s.env.After(readLifetime, func() { delete(s.queues, ref) })}
-	s.startRound(reads)
+	s.startRound(reads[0].config, reads)
 }
 
 // publishResults sends the results of reads, which belong to one configuration, to their clients and entries.

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
@@ -20,7 +21,7 @@ const (
 	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization.
 	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.55
 	// The hold rises to message.MaxHold between these utilizations, where the alternative is a longer wait for the processors.
-	highUtilization, fullUtilization = 0.75, 0.95
+	highUtilization, fullUtilization = 0.85, 1
 	// viewMargin is the utilization by which the view of a leader may exceed that of an entry.
 	viewMargin = 0.1
 	// A leader accepts fewer reads above this utilization of its uplink.
@@ -29,6 +30,8 @@ const (
 	memberCost, demandWindow = 170, 4 * time.Second
 	// The reports of one round stand for the group for reportLifetime, but show an overload only for overloadLifetime.
 	reportLifetime, overloadLifetime = time.Minute, 5 * time.Second
+	// roundTimeLifetime is how long the duration of the local rounds stands for those of other leaders.
+	roundTimeLifetime = 20 * time.Second
 	// The accepted share changes once in shareInterval. At minShare a leader accepts nothing, because its rounds would be too small.
 	shareInterval, minShare = 250 * time.Millisecond, 0.1
 	// maxLeaderQueue is the upload queue at which a leader declines every read.
@@ -57,8 +60,10 @@ func (s *Server) getOwnUtilization() float64 {
 	return min(max(s.env.GetProcessorUtilization(), s.transport.GetUploadUtilization(), min(s.getDemand(), busyUtilization)), 1)
 }
 
-// addReports takes the UtilizationPercent of most members. Faulty ones are too few to move the median.
-func (s *Server) addReports(percents []uint8) {
+// addReports takes the UtilizationPercent of a quorum that has answered in roundTime. Faulty members are too few to move the median.
+func (s *Server) addReports(percents []uint8, roundTime time.Duration) {
+	average := cmp.Or(s.getRoundTime(), roundTime)
+	s.load.roundTime = average + (roundTime-average)/4
 	slices.Sort(percents)
 	s.load.groupUtilization, s.load.reportedAt = float64(percents[len(percents)/2])/100, s.env.Now()
 }
@@ -72,6 +77,14 @@ func (s *Server) getGroupUtilization() float64 {
 		return min(l.groupUtilization, max(busyUtilization, s.env.GetProcessorUtilization()))
 	}
 	return s.env.GetProcessorUtilization()
+}
+
+// getRoundTime returns the duration of the recent local rounds, or zero.
+func (s *Server) getRoundTime() time.Duration {
+	if !env.IsRecent(s.load.reportedAt, s.env.Now(), roundTimeLifetime) {
+		return 0
+	}
+	return s.load.roundTime
 }
 
 // drawShare returns a number in [0, 1) that is the same at all peers for one read and one salt.

@@ -33,20 +33,14 @@ type relay struct {
 	read *servedRead
 	slot int
 	// rtt is the round trip that the entry allows. answeredAt is when a complete result arrived, or zero.
-	sentAt, rtt, answeredAt              time.Duration
-	isRepeated, isLate, hasPartialResult bool
-	cancelTimeout                        env.Cancel
+	sentAt, rtt, answeredAt                          time.Duration
+	isRepeated, isLate, isDeclined, hasPartialResult bool
+	cancelTimeout                                    env.Cancel
 }
 
 type relayKey struct {
 	leader identity.ID
 	id     message.RelayID
-}
-
-// mayAccept reports whether read is in the share that the leader id has recently advertised.
-func (s *Server) mayAccept(read *servedRead, id identity.ID) bool {
-	state := &s.openPeer(id).asLeader
-	return !env.IsRecent(state.advertisedAt, s.env.Now(), shareLifetime) || isInShare(read.id, id, state.share)
 }
 
 func (s *Server) relayRead(read *servedRead, slot int) {
@@ -55,7 +49,7 @@ func (s *Server) relayRead(read *servedRead, slot int) {
 	binary.LittleEndian.PutUint32(r.id[:], s.env.Random().Uint32())
 	r.rtt = s.estimateLeaderRTT(leader, read.isPooled) + s.transport.GetQueueDelay()
 	s.sendRelay(r)
-	timeout := s.computeDueTime(r, s.load.roundTime) - r.sentAt + 2*fanout.ComputeLoadExtension(s.transport)
+	timeout := s.computeDueTime(r, s.getRoundTime()) - r.sentAt + 2*fanout.ComputeLoadExtension(s.transport)
 	r.cancelTimeout = s.env.After(timeout, func() { s.repeatRelay(r) })
 	read.relay, s.relayed[r.relayKey] = r, r
 }
@@ -78,8 +72,8 @@ func computeAllowance(roundTime time.Duration) time.Duration {
 // in the meantime, or else the cause is a queue that a further round would prolong.
 func (s *Server) repeatRelay(r *relay) {
 	config, sentAt := r.read.config, s.env.Now()
-	if s.rateCandidates(config)[r.slot] >= convictionWeight && r.read.result == nil {
-		s.leadRead(r.read, 0)
+	if s.rateCandidates(config)[r.slot] > overloadWeight {
+		s.handleFailure(r, 1)
 		return
 	}
 	if r.read.isPooled && !env.TryStartInterval(s.env, &s.openPeer(r.leader).asLeader.repeatedAt, s.computeHoldLimit()) {
@@ -154,13 +148,14 @@ func (s *Server) handleRelayedResults(request *rpc.Request, m *message.RelayedRe
 func (s *Server) handleDecline(r *relay) {
 	read := r.read
 	s.endRelay(r)
-	read.declined = read.declined.With(r.slot)
+	read.declined, r.isDeclined = read.declined.With(r.slot), true
+	s.shortenSuspicion(r)
 	limit := r.sentAt + r.rtt + rpc.AssumedRTT + fanout.ComputeLoadExtension(s.transport)
 	if s.env.Now() > limit {
 		s.handleFailure(r, 2*lossWeight)
 	}
 	if !read.isLed && read.result == nil {
-		s.routeRead(read)
+		s.routeRead(read, false)
 	}
 }
 
@@ -171,6 +166,7 @@ func (s *Server) handleResult(r *relay, result *message.ReadResult) {
 	case s.isCompleteResult(read, result):
 		r.answeredAt = s.env.Now()
 		s.rateResult(r)
+		s.shortenSuspicion(r)
 		s.endRelay(r)
 		if read.result == nil {
 			read.supplier = r

@@ -50,12 +50,14 @@ type round struct {
 	asked, counted, repeated, answered, useful ring.Slots
 	reports                                    []uint8
 	lateCount, openCallCount                   int
+	// moved holds the reads for which a round in the next configuration has started.
+	moved []*servedRead
 	// hasReported is set once the reads have got a result without a quorum.
 	hasReported bool
 }
 
-func (s *Server) startRound(reads []*servedRead) {
-	config := reads[0].config
+// startRound asks the members of config, which is that of reads or its successor.
+func (s *Server) startRound(config *ring.Config, reads []*servedRead) {
 	r := &round{
 		server: s, config: config, reads: reads, startedAt: s.env.Now(),
 		voteCount: min(cmp.Or(reads[0].voteCount, config.Quorum()), config.Quorum()),
@@ -70,6 +72,7 @@ func (s *Server) startRound(reads []*servedRead) {
 	var excluded []int
 	for slot := range (config.AllSlots() &^ r.answered &^ reads[0].skipped).All() {
 		r.voters[slot] = &s.openPeer(config.Members[slot].ID).asVoter
+		r.voters[slot].checkSilence(s.transport.GetLink(config.Members[slot].ID), r.startedAt)
 		if r.startedAt < r.voters[slot].excludedUntil {
 			excluded = append(excluded, slot)
 		} else {
@@ -117,7 +120,7 @@ func (r *round) askFirstMembers() {
 	probeCount, now := 0, r.server.env.Now()
 	r.candidates = slices.DeleteFunc(r.candidates, func(slot int) bool {
 		voter := r.voters[slot]
-		isNew := voter.replyTime == 0 && voter.failureScore == 0
+		isNew := voter.replyTime == 0 && voter.failureScore == 0 && !voter.isSilent
 		switch {
 		case r.answered.Count()+len(chosen) < r.voteCount+spareCount && (voter.isReliable() || isNew):
 			chosen = append(chosen, slot)
@@ -136,7 +139,7 @@ func (r *round) askFirstMembers() {
 		r.askMember(slot, r.request, true)
 	}
 	for _, slot := range probed {
-		r.askMember(slot, r.request, r.voters[slot].failureScore <= maxReliableScore)
+		r.askMember(slot, r.request, r.voters[slot].isPromising())
 	}
 }
 
@@ -149,7 +152,7 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 		r.counted = r.counted.With(slot)
 	}
 	wait := r.hedger.Add(voter.estimateTimeout() + 2*s.transport.GetQueueDelay())
-	r.waits[slot] = wait
+	r.waits[slot], voter.overdueAt = wait, cmp.Or(voter.overdueAt, sentAt+voter.estimateTimeout()+fanout.ComputeLoadExtension(s.transport))
 	r.openCallCount++
 	options := rpc.CallOptions{Timeout: roundTimeout, Once: true, OnBehalfOf: r.reads[0].cause}
 	rpc.Call(s.transport, r.config.Contact(slot), request, options, func(reply *message.RoundReply, err error) {
@@ -167,7 +170,7 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 			r.askMember(slot, r.wholeRequest, isCounted)
 		case request == r.request:
 			// The member lacks a record, which is no failure.
-			r.asked = r.asked.Without(slot)
+			r.asked, voter.overdueAt = r.asked.Without(slot), 0
 		}
 		r.advance()
 	})
@@ -176,6 +179,10 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 // addVotes records the reply of slot in each result.
 func (r *round) addVotes(slot int, reply *message.RoundReply) {
 	r.answered, r.reports = r.answered.With(slot), append(r.reports, reply.UtilizationPercent)
+	if len(r.reports) == r.config.Quorum() {
+		// The time of the useful votes would depend on the keys, which a faulty client chooses.
+		r.server.addReports(r.reports, r.server.env.Now()-r.startedAt)
+	}
 	if !r.proofs.Add(slot, len(r.reads), reply.Authenticator) {
 		return
 	}
@@ -218,6 +225,7 @@ func (r *round) updateUseful() {
 func (r *round) advance() {
 	r.finishReads(slices.DeleteFunc(slices.Clone(r.open), func(index int) bool { return r.usefulByRead[index].Count() < r.voteCount }), true)
 	if len(r.open) > 0 {
+		r.followHandoff()
 		r.askFurtherMembers()
 		if r.openCallCount == 0 {
 			r.finishReads(slices.Clone(r.open), false)
@@ -231,9 +239,30 @@ func (r *round) advance() {
 	}
 }
 
+// followHandoff starts a round for the open reads in the next configuration, once some members vote only there. The
+// others retire within seconds, and the votes of two configurations do not add up.
+func (r *round) followHandoff() {
+	first := r.results[r.open[0]]
+	for _, set := range first.Sets {
+		ref := set.GetVote(first.Base, 0).Ref
+		if len(r.moved) > 0 || r.reads[0].voteCount > 0 || ref.Compare(r.config.Ref) <= 0 || set.Voters.Count() <= min(spareCount, r.config.FaultLimit()) {
+			continue
+		}
+		next := r.server.voter.SelectConfig(r.reads[r.open[0]].Keys[0], ref)
+		for _, index := range r.open {
+			if next != nil && next.Ref == ref && next.Prefix.Contains(r.reads[index].Keys[0]) {
+				r.moved = append(r.moved, r.reads[index])
+			}
+		}
+		if len(r.moved) > 0 {
+			r.server.startRound(next, r.moved)
+		}
+	}
+}
+
 // listPending returns the members on which the round counts, and whose replies are not overdue.
 func (r *round) listPending() (pending ring.Slots) {
-	for slot := range (r.counted &^ r.answered).All() {
+	for slot := range (r.counted &^ r.answered &^ r.repeated).All() {
 		if r.waits[slot].IsPending() {
 			pending = pending.With(slot)
 		}
@@ -247,50 +276,35 @@ func (r *round) isQueueing() bool {
 	return overdueCount > max(r.config.FaultLimit(), 2*r.answered.Count()) || overdueCount > 0 && 2*r.lateCount > r.answered.Count()
 }
 
-// askFurtherMembers replaces each missing vote by the member that is likely to answer first. That may be an overdue one.
+// askFurtherMembers replaces each missing vote by that of the next candidate. It also repeats each overdue query, without counting on it.
 func (r *round) askFurtherMembers() {
 	missingCount := r.voteCount + minSpareCount - r.useful.Count() - r.listPending().Count()
 	if missingCount <= 0 || r.isQueueing() {
 		return
 	}
-	// Lost datagrams would hardly explain so many, so the members are probably dead, and so may their replacements be.
-	isOutage := (r.counted &^ r.answered &^ r.listPending()).Count() > max(r.config.FaultLimit()/2, spareCount)
-	if isOutage {
-		missingCount = len(r.candidates)
+	overdue := r.counted &^ r.answered &^ r.listPending()
+	if overdue.Count() > max(r.config.FaultLimit()/2, spareCount) {
+		// Lost datagrams would hardly explain so many, so the members are probably dead, and so may their replacements be.
+		missingCount, overdue = len(r.candidates), 0
 	}
-	for missingCount > 0 {
-		slot := r.findOverdue()
-		switch {
-		case slot >= 0 && !isOutage && (len(r.candidates) == 0 || 2*r.voters[slot].replyTime < r.voters[r.candidates[0]].computeCost()):
-			r.repeated = r.repeated.With(slot)
-		case len(r.candidates) > 0:
-			slot, r.candidates = r.candidates[0], r.candidates[1:]
-		default:
-			return
-		}
-		isCounted := r.voters[slot].failureScore <= maxReliableScore
-		r.askMember(slot, r.request, isCounted)
+	for ; missingCount > 0 && len(r.candidates) > 0; r.candidates = r.candidates[1:] {
+		isCounted := r.voters[r.candidates[0]].isPromising()
+		r.askMember(r.candidates[0], r.request, isCounted)
 		if isCounted {
 			missingCount--
 		}
 	}
-}
-
-// findOverdue returns the fastest reliable member that was asked once and is overdue, or -1.
-func (r *round) findOverdue() int {
-	fastest := -1
-	for slot := range (r.asked &^ r.answered &^ r.repeated).All() {
-		voter := r.voters[slot]
-		if !r.waits[slot].IsPending() && voter.isReliable() && (fastest < 0 || voter.replyTime < r.voters[fastest].replyTime) {
-			fastest = slot
+	for slot := range (overdue &^ r.repeated).All() {
+		if r.voters[slot].replyTime != 0 && overdue.Count() <= r.answered.Count() {
+			r.repeated = r.repeated.With(slot)
+			r.askMember(slot, r.request, false)
 		}
 	}
-	return fastest
 }
 
 // finishReads ends the open reads with indexes.
 func (r *round) finishReads(indexes []int, isComplete bool) {
-	s, duration, isFirst := r.server, r.server.env.Now()-r.startedAt, len(r.open) == len(r.reads)
+	s, duration := r.server, r.server.env.Now()-r.startedAt
 	if len(indexes) == 0 {
 		return
 	}
@@ -302,13 +316,6 @@ func (r *round) finishReads(indexes []int, isComplete bool) {
 		r.hedger.Stop()
 	}
 	r.updateUseful()
-	if isFirst && len(r.reports) >= r.config.Majority() {
-		s.addReports(r.reports)
-	}
-	if isFirst && isComplete && r.reads[0].voteCount == 0 {
-		average := cmp.Or(s.load.roundTime, duration)
-		s.load.roundTime = average + (duration-average)/4
-	}
 	for _, index := range indexes {
 		if relay := r.reads[index].relay; relay != nil {
 			s.judgeLeader(relay, duration, isComplete)
@@ -319,12 +326,15 @@ func (r *round) finishReads(indexes []int, isComplete bool) {
 // publishResults sends the votes so far on the reads with indexes.
 func (r *round) publishResults(indexes []int, isComplete bool) {
 	r.hasReported = r.hasReported || !isComplete
-	if !isComplete && len(indexes) == len(r.reads) && r.reads[0].voteCount == 0 {
+	if !isComplete && len(r.moved) == 0 && len(indexes) == len(r.reads) && r.reads[0].voteCount == 0 {
 		r.server.load.failedAt = r.server.env.Now()
 	}
 	var reads []*servedRead
 	var results []*message.ReadResult
 	for _, index := range indexes {
+		if !isComplete && slices.Contains(r.moved, r.reads[index]) {
+			continue
+		}
 		result := r.results[index]
 		result.Sets, result.Proof = slices.Clone(result.Sets), r.proofs.Prove(index)
 		reads, results = append(reads, r.reads[index]), append(results, &result)

@@ -193,7 +193,7 @@ func TestEntriesPassOverAFaultyLeader(t *testing.T) {
 	}
 }
 
-func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
+func TestAllEntriesLeaveAPooledLeaderThatTwoHaveAccused(t *testing.T) {
 	g := startGroup(t)
 	setUtilization(g.members, 0.5)
 	g.runReads(warmUpReadCount, 100*time.Millisecond)
@@ -213,7 +213,14 @@ func TestAllEntriesLeaveAPooledLeaderThatOneHasAccused(t *testing.T) {
 	}
 	sendAccusation(g.addReader())
 	require.NotZero(t, countRounds(first), "a client has no say")
+	single := accusation.Leaders
+	accusation.Leaders = g.proof.Config().Monitors().Without((first + 1) % ring.MaxMonitors)
 	sendAccusation(accuser)
+	require.NotZero(t, countRounds(first), "one monitor cannot take the lead by accusing all others")
+	accusation.Leaders = single
+	sendAccusation(accuser)
+	require.NotZero(t, countRounds(first), "one monitor may be mistaken")
+	sendAccusation(g.members[(first+3)%ring.MaxMonitors])
 	require.Zero(t, countRounds(first))
 	// Each accusation replaces the previous one.
 	accusation.Leaders = ring.Slots(0).With((first + 2) % ring.MaxMonitors)

@@ -1,9 +1,12 @@
 package rounds
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -12,36 +15,41 @@ import (
 
 const (
 	// A missing result adds 1 to the score of a leader, one that needed a repetition lossWeight, and a timely one multiplies it
-	// by scoreDecay. From suspectScore, the leader is suspected for suspicionTime if a local round confirms the delay.
+	// by scoreDecay. From suspectScore, the leader is suspected if a local round confirms the delay.
 	lossWeight, scoreDecay, suspectScore = 0.25, 31.0 / 32, 1
-	suspicionTime                        = 20 * time.Minute
-	// wholeAccusation is the weight that each monitor divides among the leaders that it accuses. Faulty monitors are a
-	// minority, so they cannot put more weight on each honest leader than the honest ones put on each of them.
-	wholeAccusation = 840
-	// A monitor with convictionWeight against it leads only if all others have more.
-	convictionWeight = 2 * wholeAccusation
+	// A suspicion lasts maxSuspicion. That of a leader that was only slow lasts minSuspicion, and four times as long at each repetition.
+	minSuspicion, maxSuspicion = time.Minute, 30 * time.Minute
+	// An accusation adds up to accusationWeight to the distrust of each suspect, and accusationBudget in all. Faulty monitors
+	// are a minority, so they cannot put as much on each honest leader as the honest ones put on each of them.
+	accusationWeight, accusationBudget = 20, 60
+	// A monitor that accuses itself has overloadWeight. Less does not affect a pooled read, because one lost or
+	// mistaken accusation would then split the group.
+	overloadWeight = 30
 	// A monitor repeats a new accusation after firstRepetition, and then once in repetitionInterval.
 	firstRepetition, repetitionInterval = time.Second, 2 * time.Minute
-	// An overloaded monitor accuses itself for overloadTime. Its processor is overloaded from highUtilization, if that exceeds
-	// the median member's by overloadMargin.
-	overloadTime, overloadMargin = 45 * time.Second, 0.15
+	// An overloaded monitor accuses itself for overloadTime. Its processor is overloaded from overloadUtilization, if that exceeds
+	// the median member's by overloadMargin. Any excess suffices from a load signal of overloadDelay, because the utilization lags.
+	overloadTime, overloadDelay         = 45 * time.Second, 60 * time.Millisecond
+	overloadUtilization, overloadMargin = 0.75, 0.15
 )
 
 // leaderState is what an entry has observed of one leader.
 type leaderState struct {
 	score float64
 	// lateAt is the time of the latest failure. The reads that were relayed before it fail together, and count once.
-	lateAt                             time.Duration
-	suspectedUntil                     time.Duration
+	lateAt         time.Duration
+	suspectedUntil time.Duration
+	// cause is the relay that has started the suspicion, until it has a result.
+	cause                              *relay
+	suspicionCount                     int
 	share                              uint8
 	advertisedAt, pingedAt, repeatedAt time.Duration
 }
 
-// accusation is the latest message.Accusation of one monitor, which arrived at receivedAt. leaders omits that monitor.
+// accusation is the latest message.Accusation of one monitor, which arrived at receivedAt.
 type accusation struct {
-	leaders      []identity.ID
-	isOverloaded bool
-	receivedAt   time.Duration
+	leaders    []identity.ID
+	receivedAt time.Duration
 }
 
 // announcement is the latest message.Accusation of the local peer in one configuration, and the time to repeat it.
@@ -50,50 +58,38 @@ type announcement struct {
 	dueAt   time.Duration
 }
 
-// weights holds the weight of the accusations against each slot.
-type weights [ring.MaxGroupSize]int
+// distrust holds the weight of the accusations against each slot.
+type distrust [ring.MaxGroupSize]int
 
 // rateCandidates sums the accusations in config. The local suspicions count no more than those of others, because entries
-// that disagree cause a round at each of their leaders. A convicted monitor has no say, so it cannot retaliate.
-func (s *Server) rateCandidates(config *ring.Config) weights {
-	monitors := config.Monitors()
-	if self := config.FindSlot(s.transport.Self()); self >= 0 {
-		// Rows also name former monitors.
-		monitors = monitors.With(self)
-	}
-	distrust, credible := s.sumAccusations(config, monitors), monitors
-	for slot := range monitors.All() {
-		if distrust[slot] >= convictionWeight {
-			credible = credible.Without(slot)
-		}
-	}
-	if credible == monitors {
-		return distrust
-	}
-	return s.sumAccusations(config, credible)
-}
-
-func (s *Server) sumAccusations(config *ring.Config, accusers ring.Slots) (distrust weights) {
-	for slot := range (config.Monitors() | accusers).All() {
-		latest := s.findAccusation(config.Members[slot].ID)
-		if latest.isOverloaded {
-			distrust[slot] += wholeAccusation
-		}
-		for _, id := range latest.leaders {
-			if accused := config.FindSlot(id); accused >= 0 && accusers.Has(slot) {
-				distrust[accused] += wholeAccusation / len(latest.leaders)
+// that disagree cause a round at each of their leaders.
+func (s *Server) rateCandidates(config *ring.Config) (weights distrust) {
+	for slot := range config.Monitors().All() {
+		accuser := config.Members[slot].ID
+		suspects := s.findAccusation(accuser)
+		for _, id := range suspects {
+			if id == accuser {
+				weights[slot] += overloadWeight
+			} else if accused := config.FindSlot(id); accused >= 0 {
+				weights[accused] += min(accusationWeight, accusationBudget/len(suspects))
 			}
 		}
 	}
-	return distrust
+	return weights
 }
 
-// findAccusation returns the valid accusation of accuser, or the zero value.
-func (s *Server) findAccusation(accuser identity.ID) accusation {
-	if state, _ := s.peers.Peek(accuser); state != nil && env.IsRecent(state.accusation.receivedAt, s.env.Now(), suspicionTime) {
-		return state.accusation
+// sortSlots sorts slots by their weights. It keeps the order of those with at most tolerance.
+func (d *distrust) sortSlots(slots []int, tolerance int) []int {
+	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(max(d[a], tolerance), max(d[b], tolerance)) })
+	return slots
+}
+
+// findAccusation returns the peers that accuser currently accuses.
+func (s *Server) findAccusation(accuser identity.ID) []identity.ID {
+	if state, _ := s.peers.Peek(accuser); state != nil && env.IsRecent(state.accusation.receivedAt, s.env.Now(), maxSuspicion) {
+		return state.accusation.leaders
 	}
-	return accusation{}
+	return nil
 }
 
 // isDispensable reports whether the local link is congested while most monitors of config are not overloaded.
@@ -103,7 +99,7 @@ func (s *Server) isDispensable(config *ring.Config) bool {
 	}
 	overloadedCount := 0
 	for slot := range config.Monitors().All() {
-		if s.findAccusation(config.Members[slot].ID).isOverloaded {
+		if id := config.Members[slot].ID; slices.Contains(s.findAccusation(id), id) {
 			overloadedCount++
 		}
 	}
@@ -112,14 +108,20 @@ func (s *Server) isDispensable(config *ring.Config) bool {
 
 // checkOverload makes the local peer suspect itself while its link is congested, or while it leads on an overloaded
 // processor. Each of its rounds would have that delay three times.
-func (s *Server) checkOverload(isLeading bool) {
-	isBusy := isLeading && s.env.GetProcessorUtilization() >= max(highUtilization, s.getGroupUtilization()+overloadMargin)
-	if isBusy || s.transport.IsLinkCongested() {
-		s.openPeer(s.transport.Self()).asLeader.suspectedUntil = s.env.Now() + overloadTime
+func (s *Server) checkOverload(config *ring.Config, isLeading bool) {
+	utilization, limit := s.env.GetProcessorUtilization(), s.getGroupUtilization()
+	if s.transport.GetLoadDelay() < overloadDelay {
+		limit = max(limit+overloadMargin, overloadUtilization)
 	}
+	own := &s.openPeer(s.transport.Self()).asLeader
+	if s.env.Now() >= own.suspectedUntil && (isLeading && utilization > limit || s.transport.IsLinkCongested()) {
+		own.suspectedUntil = s.env.Now() + overloadTime
+		s.scheduleWithdrawal(config.Ref, own.suspectedUntil)
+	}
+	s.announceAccusation(config)
 }
 
-// listSuspects returns the monitors of config that the local peer accuses.
+// listSuspects returns the monitors of config that the local peer suspects.
 func (s *Server) listSuspects(config *ring.Config) (suspects ring.Slots) {
 	for slot := range config.Monitors().All() {
 		if state, _ := s.peers.Peek(config.Members[slot].ID); state != nil && s.env.Now() < state.asLeader.suspectedUntil {
@@ -160,11 +162,7 @@ func (s *Server) handleAccusation(request *rpc.Request, m *message.Accusation) {
 func (s *Server) storeAccusation(config *ring.Config, accuser identity.ID, leaders ring.Slots) {
 	stored := accusation{receivedAt: s.env.Now()}
 	for slot := range leaders.All() {
-		if id := config.Members[slot].ID; id == accuser {
-			stored.isOverloaded = true
-		} else {
-			stored.leaders = append(stored.leaders, id)
-		}
+		stored.leaders = append(stored.leaders, config.Members[slot].ID)
 	}
 	s.openPeer(accuser).accusation = stored
 }
@@ -191,6 +189,28 @@ func (s *Server) judgeLeader(r *relay, roundTime time.Duration, isComplete bool)
 
 func (s *Server) suspectLeader(r *relay) {
 	state := &s.openPeer(r.leader).asLeader
-	state.suspectedUntil, state.score = s.env.Now()+suspicionTime, suspectScore/2.0
+	if now := s.env.Now(); now >= state.suspectedUntil {
+		state.suspectedUntil, state.cause = now+maxSuspicion, r
+		state.suspicionCount++
+	}
+	state.score = suspectScore / 2.0
+	s.shortenSuspicion(r)
 	s.announceAccusation(r.read.config)
+}
+
+// scheduleWithdrawal announces the end of a suspicion, which would otherwise wait for the next read of the local entry.
+func (s *Server) scheduleWithdrawal(ref ring.Ref, at time.Duration) {
+	s.env.After(at-s.env.Now(), func() {
+		if config := s.voter.SelectConfig(ref.Prefix.FirstKey(), ref); config != nil {
+			s.announceAccusation(config)
+		}
+	})
+}
+
+// shortenSuspicion takes a leader for overloaded, if it has answered the relay that caused its suspicion.
+func (s *Server) shortenSuspicion(r *relay) {
+	if state := &s.openPeer(r.leader).asLeader; state.cause == r && (r.answeredAt != 0 || r.isDeclined) {
+		state.suspectedUntil, state.cause = s.env.Now()+ratelimit.ComputeBackoff(minSuspicion, maxSuspicion, 2*(state.suspicionCount-1)), nil
+		s.scheduleWithdrawal(r.read.config.Ref, state.suspectedUntil)
+	}
 }

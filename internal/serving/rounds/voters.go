@@ -16,6 +16,8 @@ const (
 	minProbeDelay, maxProbeDelay = 500 * time.Millisecond, 30 * time.Second
 	// refreshInterval is the time after which a round asks a slow member again, to keep its reply time measured.
 	refreshInterval = 2 * time.Minute
+	// Members send heartbeats to monitors, so one that is silent for maxSilence has probably left.
+	maxSilence = 30 * time.Second
 )
 
 // voterState is what a leader has observed of one member.
@@ -25,11 +27,18 @@ type voterState struct {
 	failureScore int
 	// probeAt is when a round asks the member even if it does not need its vote. failedAt is the time of the latest failure.
 	probeAt, failedAt time.Duration
+	// overdueAt is when the oldest query since the latest reply is overdue, or zero.
+	overdueAt time.Duration
+	// isSilent says that the member has not answered that query, or has missed its heartbeats.
+	isSilent bool
 	// excludedUntil follows an invalid tag, which a leader cannot detect during a round.
 	excludedUntil time.Duration
 }
 
-func (v *voterState) isReliable() bool { return v.replyTime != 0 && v.failureScore <= maxReliableScore }
+func (v *voterState) isReliable() bool { return v.replyTime != 0 && v.isPromising() }
+
+// isPromising reports whether a round can count on the vote.
+func (v *voterState) isPromising() bool { return !v.isSilent && v.failureScore <= maxReliableScore }
 
 // computeCost ranks the reliable members by their speed, and all others behind them.
 func (v *voterState) computeCost() time.Duration {
@@ -45,7 +54,9 @@ func (v *voterState) estimateTimeout() time.Duration {
 
 // addReplyTime follows a faster reply more closely than a slower one, which a single queue can cause.
 func (v *voterState) addReplyTime(sample time.Duration) {
-	switch sample = max(sample, time.Microsecond); {
+	v.overdueAt, v.isSilent = 0, false
+	sample = max(sample, time.Microsecond)
+	switch {
 	case v.replyTime == 0:
 		v.replyTime = sample
 	case sample < v.replyTime:
@@ -53,6 +64,19 @@ func (v *voterState) addReplyTime(sample time.Duration) {
 	default:
 		v.replyTime += (sample - v.replyTime) / 4
 	}
+}
+
+func hasMissedHeartbeats(link rpc.Link, now time.Duration) bool {
+	return link.LastReceived != 0 && now-link.LastReceived > maxSilence
+}
+
+// checkSilence updates isSilent. A crash then costs one round, and not all that start until its failures count.
+func (v *voterState) checkSilence(link rpc.Link, now time.Duration) {
+	isSilent := v.overdueAt != 0 && now > v.overdueAt || hasMissedHeartbeats(link, now)
+	if isSilent && !v.isSilent {
+		v.probeAt = min(v.probeAt, now)
+	}
+	v.isSilent = isSilent
 }
 
 // noteQuery postpones the next probe.
@@ -67,7 +91,8 @@ func (v *voterState) noteQuery(now time.Duration) {
 func (v *voterState) addOutcome(isUseful bool, startedAt, now time.Duration) {
 	switch {
 	case isUseful:
-		if v.failureScore = max(v.failureScore-1, 0); !v.isReliable() {
+		v.failureScore = max(v.failureScore-1, 0)
+		if !v.isReliable() {
 			v.probeAt = min(v.probeAt, now+minProbeDelay)
 		}
 	case startedAt >= v.failedAt:

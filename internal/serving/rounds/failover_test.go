@@ -1,0 +1,114 @@
+package rounds_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/voteauth"
+	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/testnet/cluster/static"
+)
+
+// startBusyGroup returns a group that pools its reads, and the index of its leader.
+func startBusyGroup(t *testing.T) (*testGroup, int) {
+	g := startGroup(t)
+	setUtilization(g.members, 0.5)
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	return g, slices.IndexFunc(g.members, func(p *static.Peer) bool { return static.CountSent([]*static.Peer{p}, "round") > 0 })
+}
+
+// countRoundQueries runs some reads, and returns the queries that peers have sent for them.
+func (g *testGroup) countRoundQueries(peers ...*static.Peer) uint64 {
+	before := static.CountSent(peers, "round")
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	return static.CountSent(peers, "round") - before
+}
+
+func TestLeaderOnABusyMachineStepsDownUnlessAllAreBusy(t *testing.T) {
+	g, index := startBusyGroup(t)
+	leader := g.members[index]
+	leader.Utilization = 0.9
+	g.runReads(1, time.Second)
+	require.Zero(t, g.countRoundQueries(leader))
+
+	leader.Utilization = 0.5
+	g.RunFor(time.Minute)
+	require.NotZero(t, g.countRoundQueries(leader))
+	for _, utilization := range []float64{0.6, 0.7, 0.8, 0.9} {
+		setUtilization(g.members, utilization)
+		require.NotZero(t, g.countRoundQueries(leader))
+	}
+}
+
+// The leader and the first entries collude.
+func TestLateReadGoesToASecondLeader(t *testing.T) {
+	g, index := startBusyGroup(t)
+	g.members[index].Intercept = func(request *rpc.Request) bool {
+		_, isRelayed := request.Message.(*message.RelayedRead)
+		return isRelayed
+	}
+	reader := g.addReader()
+	for _, entry := range reader.Router.ListEntries(g.records[0].Key())[:3] {
+		g.members[g.proof.Config().FindSlot(entry.ID)].Intercept = func(request *rpc.Request) bool {
+			if _, isRead := request.Message.(*message.SharedRead); isRead {
+				request.Reply(&message.ReadAck{IsMember: true, Ref: g.proof.Config().Ref, ResultMillis: 600})
+			}
+			return true
+		}
+	}
+	require.Less(t, g.MeasureLatency(reader, g.records[0]), 1000*time.Millisecond)
+}
+
+func TestCrashedMembersDelayOnlyOneRound(t *testing.T) {
+	g, _ := startBusyGroup(t)
+	usual, _ := g.runReads(1, 0)
+	asked := slices.DeleteFunc(slices.Clone(g.members[24:]), func(p *static.Peer) bool { return static.CountSent([]*static.Peer{p}, "round_reply") < 2 })
+	static.KillPeers(asked[:8])
+	latencies, _ := g.runReads(4, 600*time.Millisecond)
+	require.Greater(t, latencies[3], usual[0]+4*oneWayDelay, "the crashes have no effect")
+	require.Less(t, latencies[2], usual[0]+4*oneWayDelay)
+}
+
+func TestRoundFollowsAHandoff(t *testing.T) {
+	g := startGroup(t)
+	next := g.Certify("*", 2, g.members)
+	static.AddMemberships(next, g.members, false)
+	static.RemoveMemberships(g.proof, g.members[32:])
+	challenges := map[voteauth.Challenge]bool{}
+	for _, member := range g.members {
+		member.Router.Add(next)
+		member.Intercept = func(request *rpc.Request) bool {
+			if read, isRead := request.Message.(*message.SharedRead); isRead {
+				challenges[read.Challenge] = true
+			}
+			return false
+		}
+	}
+	g.RequireRecord(g.addReader(), g.records[0])
+	require.Len(t, challenges, 1, "a retry")
+}
+
+// The colluders supply the last useful votes on a key that a faulty client has written to a few members.
+func TestSlowVotesOnOneKeyExcuseNoLeader(t *testing.T) {
+	g := startGroup(t)
+	g.StoreRecord(g.SignValue("key0", 2), g.members[20:41])
+	for _, colluder := range g.members[61:] {
+		colluder.Delay = time.Second
+	}
+	client, entry := g.addReader(), g.proof.Config().Contact(0)
+	var claim time.Duration
+	for range 4 {
+		read := &message.SharedRead{ReadSubject: g.buildSubject(0), Known: make([]record.Version, 1)}
+		rpc.Call(client.Endpoint, entry, read, rpc.CallOptions{Timeout: time.Second}, func(ack *message.ReadAck, err error) {
+			require.NoError(t, err)
+			claim = message.FromMillis(ack.ResultMillis)
+		})
+		g.RunFor(3 * time.Second)
+	}
+	require.Less(t, claim, 500*time.Millisecond)
+}
