@@ -6,7 +6,6 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/membership/lifecycle"
 	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
@@ -44,13 +43,12 @@ func (m *membership) pullFacts() {
 	m.pullRecoveryFacts()
 }
 
-// awaitsCheckpoint reports whether the peer keeps its slot in a handoff of m, and is not ready yet. It has the decision,
-// and no further statement would shorten its takeover.
+// awaitsCheckpoint reports whether the peer keeps its slot in a handoff of m that is not urgent, and is not ready yet. It has
+// the decision, and no further statement would shorten its takeover.
 func (m *membership) awaitsCheckpoint() bool {
 	return slices.ContainsFunc(m.manager.memberships, func(frozen *membership) bool {
-		return frozen.promised == nil && !frozen.stalled && slices.ContainsFunc(frozen.successors, func(v *view) bool {
-			return (m == frozen || m == v.member) && v.config.Origin == ring.OriginChange && v.member != nil && !v.member.state.Has(lifecycle.TookOver)
-		})
+		isRelated := m == frozen || slices.Contains(frozen.successors, m.view)
+		return isRelated && frozen.promised == nil && !frozen.stalled && frozen.lacksSources() && !m.isHandoffUrgent(frozen.successors[0])
 	})
 }
 

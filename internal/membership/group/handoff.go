@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/membership/timing"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/serving/replica"
+	"pollen.example/pollen/internal/storage/checkpoint"
 	"pollen.example/pollen/internal/storage/statesync"
 )
 
@@ -120,13 +121,21 @@ func (m *membership) advanceHandoff() {
 	}
 }
 
+// isHandoffUrgent is checkpoint.IsUrgent for any predecessor of v. A recovery is always urgent.
+func (s *services) isHandoffUrgent(v *view) bool {
+	return v.config.Origin == ring.OriginRecovery || slices.ContainsFunc(v.predecessors, func(predecessor *view) bool {
+		return checkpoint.IsUrgent(predecessor.config, v.config, s.detector.ListSuspects(predecessor.config))
+	})
+}
+
 // isSwitchDue reports whether v takes the reads of its predecessors over. Its first ready quorum may include colluders, and the
 // others cannot vote there until it is active. So after a long takeover they get more time, unless writes wait for the handoff.
 func (s *services) isSwitchDue(v *view) bool {
 	if v.isActive() || v.certifyReady() == nil {
 		return v.isActive()
 	}
-	if len(v.predecessors) != 1 || listJointSlots(v.predecessors[0].config, v.config) == 0 {
+	areAllReady := v.pool.ListPresent(ring.ClaimReady) == v.config.AllSlots()
+	if areAllReady || len(v.predecessors) != 1 || listJointSlots(v.predecessors[0].config, v.config) == 0 {
 		return true
 	}
 	m, now := v.member, s.env.Now()

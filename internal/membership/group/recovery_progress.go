@@ -41,10 +41,13 @@ func (m *membership) announceProgress() {
 	if m.state.Has(lifecycle.TookOver) || m.isActive() || !m.tryStartInterval(&m.advanceCheckedAt, m.timing.Tick/2) {
 		return
 	}
-	if previousAt == 0 || m.advancedAt <= previousAt || m.env.Now()-m.createdAt < m.timing.Stall/3 {
+	if previousAt == 0 || m.advancedAt <= previousAt {
 		return
 	}
 	m.recordProgressReport(m.view, m.key.ID())
+	if m.env.Now()-m.createdAt < m.timing.Stall/3 && !m.isHandoffUrgent(m.view) {
+		return
+	}
 	var recipients []ring.Contact
 	for _, predecessor := range m.predecessors {
 		for slot := range (m.listOtherSlots(predecessor.config) &^ m.detector.ListSuspects(predecessor.config)).All() {

@@ -192,7 +192,7 @@ func TestHandoffEndsAlthoughAllCollectorsAreSilent(t *testing.T) {
 	f, saved := newFixture(t, 1, groupSize), syncgroup.SignRecords(t, 10, 1, 10)
 	syncgroup.PutRecords(f.members[:quorum], saved...)
 	syncgroup.SilencePeers(f.members[:collectorCount+1])
-	require.Less(t, f.runHandoff(f.members[collectorCount+1:]), 2*computeStartDelay(collectorCount+1))
+	require.Less(t, f.runHandoff(f.members[collectorCount+1:]), 2*computeStartDelay(collectorCount+1, false))
 	f.newcomer.RequireHolds(saved...)
 }
 
@@ -233,7 +233,7 @@ func TestSigningRules(t *testing.T) {
 		"older version":            {slices.Concat(older, held[1:]), 0, statesync.SourceRunning, 0, false},
 		"as many records, later":   {newer, 0, statesync.SourceRunning, 3 * time.Second, true},
 		"proposer before its turn": {held, 5, statesync.SourceRunning, 0, false},
-		"proposer in its turn":     {held, 5, statesync.SourceRunning, computeStartDelay(5), true},
+		"proposer in its turn":     {held, 5, statesync.SourceRunning, computeStartDelay(5, false), true},
 		"restarted member":         {held, 0, statesync.SourceRestarted, 0, false},
 		"restarted member, later":  {held, 0, statesync.SourceRestarted, restartDelay, true},
 		"member that has promised": {held, 0, statesync.SourceRefused, time.Minute, false},
@@ -286,7 +286,7 @@ func TestCheckpointWithAnUnavailableRecordDoesNotBlockTheHandoff(t *testing.T) {
 	for _, p := range f.Peers[1:] {
 		colluder.Transport.Send(p.Contact, f.buildCheckpoint(index, f.successor, quorum))
 	}
-	require.Less(t, f.WaitUntil(isDone), computeStartDelay(4))
+	require.Less(t, f.WaitUntil(isDone), computeStartDelay(4, false))
 	f.newcomer.RequireHolds(saved...)
 }
 

@@ -102,7 +102,11 @@ func (d *download) startAttempt() {
 		}
 		d.running = slices.DeleteFunc(d.running, func(other *attempt) bool { return other == a })
 		d.cancelTimer()
-		d.cancelTimer = h.sync.StartRetryTimer(d.attemptCount, d.startAttempt)
+		failureCount := d.attemptCount
+		if h.isUrgent() {
+			failureCount /= 4
+		}
+		d.cancelTimer = h.sync.StartRetryTimer(failureCount, d.startAttempt)
 	})
 }
 

@@ -89,8 +89,21 @@ func RankMembers(predecessor, successor *ring.Config) (ranking []int) {
 	return ranking
 }
 
-// postponeFallbacks gives a step of the handoff duration to end.
+// IsUrgent reports whether a handoff spends datagrams to save time: writes may wait for it, or the group is low on slack.
+func IsUrgent(predecessor, successor *ring.Config, suspects ring.Slots) bool {
+	missingCount := max(successor.ListAbsentFrom(predecessor).Count(), suspects.Count())
+	return successor.Origin == ring.OriginMerge || 3*missingCount > predecessor.FaultLimit()
+}
+
+func (h *handoff) isUrgent() bool {
+	return IsUrgent(h.predecessor, h.successor, h.sync.Host.ListSuspects(h.predecessor))
+}
+
+// postponeFallbacks gives a step of the handoff duration to end, which a colluder may have chosen.
 func (h *handoff) postponeFallbacks(duration time.Duration) {
+	if h.isUrgent() {
+		duration = min(duration, 2*stepDelay)
+	}
 	h.fallbackAt = max(h.fallbackAt, h.env.Now()+overload.ExtendTimeout(h.transport, duration, 2*overload.Reply))
 }
 

@@ -32,13 +32,17 @@ type proposer struct {
 	cancels []env.Cancel
 }
 
-// computeStartDelay returns the time from the freeze to the first merge of the member with rank.
-func computeStartDelay(rank int) time.Duration {
+// computeStartDelay returns the time from the freeze to the first merge of the member with rank. In an urgent handoff the
+// gaps start small and grow, because each further proposer makes it likelier that the group is slow and not faulty.
+func computeStartDelay(rank int, isUrgent bool) time.Duration {
+	if isUrgent {
+		return stepDelay + stepDelay*time.Duration(rank*(rank+8))/8
+	}
 	return stepDelay + proposerInterval*time.Duration(rank)
 }
 
 func startProposer(g *signer) *proposer {
-	p := &proposer{handoff: g.handoff, signer: g, startDelay: computeStartDelay(slices.Index(g.ranking, g.slot))}
+	p := &proposer{handoff: g.handoff, signer: g, startDelay: computeStartDelay(slices.Index(g.ranking, g.slot), g.handoff.isUrgent())}
 	p.scheduleMerge(p.startDelay)
 	return p
 }
@@ -53,7 +57,7 @@ func (p *proposer) skipFirstStep() {
 
 // scheduleMerge extends each stepDelay of delay for the load, so that the proposers keep their distance.
 func (p *proposer) scheduleMerge(delay time.Duration) {
-	wait := overload.Reply * overload.Wait(delay/stepDelay)
+	wait := 2 * overload.Reply * overload.Wait(delay/stepDelay)
 	p.cancels = append(p.cancels, p.handoff.startFallbackTimer(delay, wait, p.startMerge))
 }
 

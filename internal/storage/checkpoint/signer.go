@@ -25,8 +25,8 @@ const (
 // durationPerHint is the time that a collector needs to send one hint to its share, with half of its upload.
 const durationPerHint = 8 * time.Millisecond
 
-// maxAwaitedProposals limits the time for which colluding proposers can postpone the honest ones.
-const maxAwaitedProposals = 2
+// maxAwaitedProposers limits the time for which colluding proposers can postpone the honest ones.
+const maxAwaitedProposers = 2
 
 // signer is the role of a frozen member.
 type signer struct {
@@ -41,8 +41,9 @@ type signer struct {
 	collector   *collector
 	mayDiscard  func(keyspace.Key) bool
 	// proposals holds the latest proposal of each slot.
-	proposals                        []proposal
-	proposalCount                    int
+	proposals []proposal
+	// awaited are the members whose proposals have postponed the fallbacks.
+	awaited                          ring.Slots
 	cancelOwnRoot, cancelPublication env.Cancel
 }
 
@@ -164,8 +165,9 @@ func (g *signer) isCoveredBy(index store.Index) bool {
 
 func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, reply func(message.Message)) {
 	h, latest := g.handoff, &g.proposals[proposer]
-	// The member may have frozen later than the proposer.
-	isDue := computeStartDelay(slices.Index(g.ranking, proposer)) <= g.getAge()+2*stepDelay
+	// The member may have frozen later than the proposer, and may have fewer suspects.
+	rank := slices.Index(g.ranking, proposer)
+	isDue := min(computeStartDelay(rank, true), computeStartDelay(rank, false)) <= g.getAge()+2*stepDelay
 	isRecent := env.IsRecent(latest.receivedAt, h.env.Now(), callTimeout)
 	switch {
 	case !isDue || isRecent && latest.root != m.Root:
@@ -173,10 +175,10 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 	case latest.root != m.Root || !isRecent && latest.reply != nil:
 		latest.cancel.Stop()
 		hintDuration := time.Duration(m.HintCount) * durationPerHint
-		if g.proposalCount < maxAwaitedProposals {
-			h.postponeFallbacks(stepDelay + 5*hintDuration/2)
+		if !g.awaited.Has(proposer) && g.awaited.Count() < maxAwaitedProposers {
+			g.awaited = g.awaited.With(proposer)
+			h.postponeFallbacks(min(stepDelay+5*hintDuration/2, callTimeout))
 		}
-		g.proposalCount++
 		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: hintDuration}
 		latest.onIndex = func(index store.Index, hints []statesync.Entry, source ring.Contact) {
 			latest.cancel.Stop()

@@ -107,7 +107,7 @@ func proposeFalseRoot(buildIndex func(*Colluder, *membership) store.Index) func(
 			hints := statesync.ListNewer(statesync.ListChanges(current, index, s.config.Prefix), current)
 			s.falseRoot = &falseRoot{ring.Hash(index.Digest(s.config.Prefix)), index, hints[:min(len(hints), message.MaxHintCount)]}
 			name := message.CheckpointRoot{Scope: own.Scope, Root: s.falseRoot.digest}
-			c.sendToMembers(s, &message.CheckpointProposal{CheckpointRoot: name})
+			c.sendToMembers(s, &message.CheckpointProposal{CheckpointRoot: name, HintCount: message.MaxHintCount})
 			if signature := c.signRoot(name); signature != nil {
 				c.sendToMembers(s, signature)
 			}
