@@ -81,12 +81,15 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 			return m.checkpoints.TakeOver(predecessor.config, m.config, onDone)
 		})
 	}
-	// It waits a while for all members but those that the plan has evicted.
-	threshold, keptCount := m.order.Threshold(predecessor.config), m.config.Size()-m.config.ListAbsentFrom(predecessor.config).Count()
+	// It waits a while for all members but those that have failed. A plan without candidates keeps some of them.
+	threshold, expected := m.order.Threshold(predecessor.config), predecessor.config.AllSlots()&^predecessor.config.ListAbsentFrom(m.config)
+	if predecessor.member != nil {
+		expected &^= predecessor.member.getReports().ListFailed()
+	}
 	var compared ring.Slots
 	merge := statesync.Merge{
 		Sources: predecessor.config, BuildScope: buildScope, Prefix: m.config.Prefix,
-		Threshold: threshold, SpareCount: max(0, keptCount-threshold), IsUnlimited: true,
+		Threshold: threshold, SpareCount: max(0, expected.Count()-threshold), IsUnlimited: true,
 		OnCompared: func(slot int, _ statesync.Difference) {
 			if !compared.Has(slot) {
 				compared = compared.With(slot)
