@@ -48,11 +48,10 @@ type peer struct {
 	// relay is nil for a reachable peer.
 	relay               *peer
 	isRelay, hasCrashed bool
-	// hasHandlers is set with the first endpoint, which most peers of other shards never need.
-	hasHandlers bool
-	groups      []*group
+	groups              []*group
 
-	mux      rpc.Mux
+	// mux takes 2 kB, and is nil in a peer that registers with no process.
+	mux      *rpc.Mux
 	endpoint *transport.Endpoint
 	usedAt   time.Duration
 	// supervisors are those with which the peer registers.
@@ -102,24 +101,35 @@ func (s *shard) joinPeer() *peer {
 
 func (p *peer) registersWithProcess() bool { return len(p.shard.remotes) == 0 || p.supervisors.Has(0) }
 
-func (p *peer) addHandlers() {
-	s := p.shard
-	p.hasHandlers = true
-	rpc.Handle(&p.mux, func(request *rpc.Request, assignment *message.Assignment) {
-		s.acceptAssignment(assignment)
+func (p *peer) handleRequest(request *rpc.Request) {
+	switch m := request.Message.(type) {
+	case *message.Assignment:
+		if !p.isRelay {
+			p.shard.acceptAssignment(m)
+		}
 		request.Reply(&message.Ack{})
-	})
-	rpc.Handle(&p.mux, func(request *rpc.Request, _ *message.VoteProbe) {
+	case *message.VoteProbe:
 		request.Reply(&message.VoteProbeReply{
 			CanRead: true, CanWrite: true, UnixMilliseconds: uint64(max(0, time.Now().UnixMilli())),
-			UsesOtherSupervisors: !p.supervisors.Has(s.network.FindSupervisor(request.From)),
+			UsesOtherSupervisors: !p.supervisors.Has(p.shard.network.FindSupervisor(request.From)),
 		})
-	})
+	default:
+		if p.mux != nil {
+			p.mux.Dispatch(request)
+		}
+	}
 }
 
-func (p *peer) startRegistration() {
-	registration.New(p, lazyTransport{peer: p}, &p.mux, p.shard.network, registration.Options{
-		Contact: func() (ring.Contact, bool) { return p.getContact(), true }, Proofs: p.listProofs,
+// scheduleRegistration does nothing in a peer whose supervisors are all emulated.
+func (p *peer) scheduleRegistration(delay time.Duration) {
+	if !p.registersWithProcess() {
+		return
+	}
+	p.After(delay, func() {
+		p.mux = new(rpc.Mux)
+		registration.New(p, lazyTransport{peer: p}, p.mux, p.shard.network, registration.Options{
+			Contact: func() (ring.Contact, bool) { return p.getContact(), true }, Proofs: p.listProofs,
+		})
 	})
 }
 
@@ -136,7 +146,7 @@ func (s *shard) replacePeer() {
 	index := s.host.Random().IntN(len(s.online))
 	s.online[index].crash()
 	s.online[index] = s.joinPeer()
-	s.online[index].startRegistration()
+	s.online[index].scheduleRegistration(0)
 }
 
 // connectToRelay pings relay twice, which verifies the address of p. No NAT is emulated, so no keepalive is needed.
@@ -184,12 +194,9 @@ func (p *peer) openEndpoint() *transport.Endpoint {
 			options = transport.Options{}
 			p.After(endpointIdleTimeout, p.closeIdleEndpoint)
 		}
-		if !p.isRelay && !p.hasHandlers {
-			p.addHandlers()
-		}
 		options.DeriveKeys = p.deriveKeys
 		p.endpoint = transport.New(p, p.key, p.shard.network.ID, options)
-		p.endpoint.SetHandler(p.mux.Dispatch)
+		p.endpoint.SetHandler(p.handleRequest)
 	}
 	return p.endpoint
 }

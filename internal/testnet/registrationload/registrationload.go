@@ -131,9 +131,7 @@ func (g *generator) populateShard(s *shard, shardIndex int, supervisorKey *ident
 		s.clock.RunFor(setupInterval)
 	}
 	for _, p := range s.online {
-		if p.registersWithProcess() {
-			p.After(s.drawDelay(g.network.Timing.Lease/3), p.startRegistration)
-		}
+		p.scheduleRegistration(s.drawDelay(g.network.Timing.Lease / 3))
 	}
 	for _, r := range s.remotes {
 		r.startPolling()

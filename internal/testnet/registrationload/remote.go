@@ -32,11 +32,10 @@ type remoteSupervisor struct {
 
 func (s *shard) addRemoteSupervisor(index int, key *identity.Key) ring.Contact {
 	address := s.addPort(netip.AddrFrom4([4]byte{127, 0, 0, byte(1 + index)}))
-	r := &remoteSupervisor{peer: &peer{Host: s.host, shard: s, key: key, address: address, isRelay: true}, index: index}
+	r := &remoteSupervisor{peer: &peer{Host: s.host, shard: s, key: key, address: address, isRelay: true, mux: new(rpc.Mux)}, index: index}
 	s.peersByAddress[address], s.remotes = r.peer, append(s.remotes, r)
-	rpc.Handle(&r.mux, r.handleStatusRequest)
-	rpc.Handle(&r.mux, r.handleSampleRequest)
-	rpc.Handle(&r.mux, func(request *rpc.Request, _ *message.Assignment) { request.Reply(&message.Ack{}) })
+	rpc.Handle(r.mux, r.handleStatusRequest)
+	rpc.Handle(r.mux, r.handleSampleRequest)
 	return r.getContact()
 }
 
