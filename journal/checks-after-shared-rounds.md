@@ -3,7 +3,7 @@
 ## Six of 2,000 campaign seeds fail
 
 They reproduce only at 12735e89 ([report](../reports/campaign.txt)). That is about five times the rate [before these changes](seeds-after-the-redesign.md), with NAT, inboxes, accounts and several supervisors added to the campaign.
-None reports a lost write or a wrong answer, and none is fixed.
+None reports a lost write or a wrong answer. A [later entry](handoff-between-supervisors.md) has their causes and fixes.
 
 | Seed | Finding | What we know |
 |---|---|---|

@@ -95,13 +95,11 @@ func TestPauseOf22MembersFor5SecondsStartsNoRecovery(t *testing.T) {
 }
 
 // The successor keeps ten dead members, since only 16 peers are spare. The supervisor orders it.
-func TestLookupsReturnWithin15SecondsWithTooFewSparePeers(t *testing.T) {
+func TestLookupsReturnWithin13SecondsWithTooFewSparePeers(t *testing.T) {
 	slowtest.Skip(t)
 	g := &fullGroup{testNetwork: startNetwork(t, 80, ring.MaxGroupSize, 0, cluster.DisableResizes), name: cluster.BuildName(0)}
 	g.RunFor(time.Minute)
 	cluster.CrashPeers(g.ListMembers(g.WaitUntilHealthy(time.Second)[0])[:26])
-	duration := g.measureOutage()
-	t.Log(duration)
-	require.Less(t, duration, 15*time.Second)
+	require.Less(t, g.measureOutage(), 13*time.Second)
 	require.Positive(t, g.FindMaxGeneration())
 }
