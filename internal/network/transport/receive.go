@@ -167,7 +167,7 @@ func (t *Endpoint) dispatchFrame(in *incoming) (dropReason string) {
 		t.handleForwarded(in)
 	case kindOffer:
 		t.answerChallenge(in)
-	case kindEcho, kindPadding, kindLowMTU:
+	case kindEcho, kindPadding, kindLowMTU, kindDelayedReply:
 	}
 	return ""
 }
