@@ -164,3 +164,16 @@ Simulated: 600 peers, congestion from 0 s, and one key with 120 reads a second f
 
 We did not measure the four changes to aggregators separately. A low threshold for all groups would double the datagrams of a popular key on saturated machines, hence the condition.
 Through two tiers and a congested round, the floor is 1.4 to 1.75 s (computed), which leaves no time for a failed aggregator; 44% of them collude or are congested. **So the window with the hot key still misses 2 s here.**
+
+## Real processes
+
+The scenario with 1,000 real peers on 32 cores, cut to 36 s after a warm-up of 5 s: congestion from 0 s, two keys with 120 reads a second each from 12 s, and the flood from 24 s. The builds ran alternately, on tmpfs.
+Cells have three runs; in the third pair the host withheld most of the processors.
+
+| Build | p99 of unaffected clients, s: congestion | With the hot keys | With the flood | Successes of affected clients, % |
+|---|--:|--:|--:|--:|
+| f3dd496c | 5.1; 2.1; 3.5 | 5.7; 6.7; timeout | Timeout in all | 96.2; 93.1; 64.0 |
+| dcbc7380 | 3.2; 2.8; 5.0 | 3.7; 2.7; timeout | Timeout in all | 95.0; 96.5; 85.2 |
+
+**No window passes.** Each is only the first 12 s of its fault, before peers know who is congested, so it is harder than the scenario's window of 420 s. We did not trace the flood, and the whole scenario has not run on this build.
+The third run of f3dd496c also left five operations without a result.

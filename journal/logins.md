@@ -109,3 +109,6 @@ its first acknowledgements are late before the window has eight samples, so entr
 | Rows | After the usual two hours, a quarter of the best entries have left. That fails 41% of the first entries instead of 28%, and costs more upload than the referrals, which take 5 kB |
 | Routes | They are saved already. Half of the members have changed, and the request for the rest is 130 bytes longer. That spares the downlink, which is not the limit |
 | Derived keys | The reader's key must be new for each read, because it is the challenge. A stored one would let a copy of the disk forge a quorum |
+
+With the drawn links, 30 logins and `--rate 2`, dcbc7380 has a p50 / p99 of 497 / 2,080, 533 / 2,610 and 512 / 1,830 ms (seeds 1 to 3), against 567 / 1,850, 561 / 2,950 and 588 / 2,310 above.
+`login.toml` passes with 256 real peers on four shared cores and tmpfs: 952 / 2,040 ms for its two logins (one run).
