@@ -1,7 +1,7 @@
 /*
  * Freshness of a read through shared rounds, in a group of four with one colluder and a quorum of three. All entries and
  * leaders are faulty: they ask any member about any challenge that they know, for any key, keep every tag, and deliver any
- * of them at any time. So holds, relays, suspicions and timers need no model. A writer replaces the old version at any time.
+ * of them at any time. So holds, relays, hedges, accusations and second rounds need no model. A writer replaces the old version at any time.
  *
  * The client makes two reads of one key, with three delegations in all. The votes of a read add up, and any Get calls share it.
  * Only votes for the old version can make an answer stale, so the model keeps only those.

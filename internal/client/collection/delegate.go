@@ -1,17 +1,14 @@
 package collection
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/identity"
-	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/network/fanout"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/tracing"
@@ -20,23 +17,10 @@ import (
 const (
 	// MaxAttempts is the number of delegations in the first round of a read. Later rounds have one.
 	MaxAttempts = 3
-	// A read has fewer entries while more than these numbers of reads run, to spare the uplink and the NAT table.
-	smallBurst, largeBurst = 24, 80
-	// While maxUnbatchedCount delegations run in one range, further reads wait up to batchDelay, and share the next one.
-	maxUnbatchedCount = 2
-	batchDelay        = 30 * time.Millisecond
 	// A read asks the members itself only up to these numbers of reads in its range, and this utilization of the uplink.
 	maxDirectReads, maxDirectUpload = 6, 0.6
 	// A direct read that has had maxDirectRounds further rounds asks an entry.
 	maxDirectRounds = 1
-	// A client has fewer entries above this utilization of its processor.
-	busyUtilization = 0.2
-	// linkSlack covers the variation of the queue in a congested link.
-	linkSlack = 150 * time.Millisecond
-	// From an ackDelay of congestedAckDelay, a read replaces no entry and has one attempt in each round. The measure lasts for ackDelayLifetime.
-	congestedAckDelay, maxAckDelay, ackDelayLifetime = 300 * time.Millisecond, 2 * time.Second, time.Minute
-	// maxLinkDelay is about the largest buffer of a home router.
-	maxLinkDelay = time.Second
 	// entrySearchDelay is the time without entries after which a read searches for the route itself.
 	entrySearchDelay = time.Second
 )
@@ -219,223 +203,8 @@ func (c *Call) chooseProbedMembers(missing ring.Slots) (chosen ring.Slots) {
 	return chosen
 }
 
-// batchKey names the reads that can share a delegation.
-type batchKey struct {
-	// prefix is the range. If that is an estimate, entry is the first known entry.
-	prefix keyspace.Prefix
-	entry  identity.ID
-	// previous is the delegation that has failed all of the reads, or nil.
-	previous                   *delegation
-	terms                      message.ReadTerms
-	needsValues, needsNoQuorum bool
-}
-
-// batcher collects the reads of one batchKey.
-type batcher struct {
-	waiting      []*Call
-	runningCount int
-	cancelFlush  env.Cancel
-}
-
-// enqueueRead adds c to the next delegation in its range.
-func (c *Collector) enqueueRead(call *Call) {
-	d, query := &call.delegate, call.buildRead()
-	key := batchKey{previous: d.latest, terms: getTerms(query), needsValues: query.NeedsValue, needsNoQuorum: call.NeedsNoQuorum && d.latest == nil}
-	if call.target != nil {
-		key.prefix = call.target.Config().Prefix
-	} else {
-		key.prefix, key.entry = call.Key.Prefix(c.router.EstimateDepth()), d.referred[0].ID
-	}
-	b := c.batchers[key]
-	if b == nil {
-		b = new(batcher)
-		c.batchers[key] = b
-	}
-	d.isQueued, b.waiting = true, append(b.waiting, call)
-	switch {
-	case len(b.waiting) == message.MaxReadKeys || len(b.waiting) == 1 && b.runningCount < maxUnbatchedCount:
-		c.scheduleFlush(key, b, 0)
-	case len(b.waiting) == 1:
-		c.scheduleFlush(key, b, batchDelay)
-	}
-}
-
-func (c *Collector) scheduleFlush(key batchKey, b *batcher, delay time.Duration) {
-	b.cancelFlush.Stop()
-	b.cancelFlush = c.env.After(delay, func() {
-		calls := slices.DeleteFunc(b.waiting, (*Call).IsDone)
-		b.waiting, b.cancelFlush = nil, nil
-		for batch := range slices.Chunk(calls, message.MaxReadKeys) {
-			isBusy := b.runningCount >= maxUnbatchedCount || len(calls) > message.MaxReadKeys
-			b.runningCount++
-			c.startBatch(batch, isBusy, func() {
-				b.runningCount--
-				c.updateBatcher(key, b)
-			})
-		}
-		c.updateBatcher(key, b)
-	})
-}
-
-// startBatch starts the delegation of calls. In a burst, the first contact with a group waits for the uplink.
-func (c *Collector) startBatch(calls []*Call, isBusy bool, onEnded func()) {
-	if calls[0].target == nil && c.readCount > smallBurst {
-		c.bursts.pacedAt = c.env.Now()
-	}
-	if !c.bursts.isPacing() {
-		c.startDelegation(calls, isBusy, onEnded)
-		return
-	}
-	c.bursts.admit(calls[0].delegate.totalCount > 0, func() {
-		if open := slices.DeleteFunc(calls, (*Call).IsDone); len(open) > 0 {
-			c.startDelegation(open, isBusy, onEnded)
-		} else {
-			onEnded()
-		}
-	})
-}
-
-// updateBatcher ends the wait of the reads in b once few delegations run, and deletes b when it is idle.
-func (c *Collector) updateBatcher(key batchKey, b *batcher) {
-	switch {
-	case len(b.waiting) > 0 && b.runningCount < maxUnbatchedCount:
-		c.scheduleFlush(key, b, 0)
-	case len(b.waiting) == 0 && b.runningCount == 0:
-		delete(c.batchers, key)
-	}
-}
-
-func getTerms(query *message.Read) message.ReadTerms {
-	return message.ReadTerms{IncludesPromises: query.IncludesPromises, Deadline: query.Deadline}
-}
-
 func (c *Call) buildRead() *message.Read {
 	return c.operation.BuildQuery(message.QueryHeader{}, true).(*message.Read)
-}
-
-func (c *Collector) getAckDelay() time.Duration {
-	if env.IsRecent(c.ackMeasuredAt, c.env.Now(), ackDelayLifetime) {
-		return c.ackDelay
-	}
-	return 0
-}
-
-// isCongested reports whether even the most punctual entries of the latest reads were late. Further requests would prolong that.
-func (c *Collector) isCongested() bool {
-	return c.getAckDelay() > congestedAckDelay && !c.hasLinkDelay()
-}
-
-// hasLinkDelay reports whether other traffic keeps a queue in the local link. That delays each request once, however many there are.
-func (c *Collector) hasLinkDelay() bool {
-	return c.transport.IsLinkCongested() && c.getAckDelay() < maxLinkDelay
-}
-
-func (c *Collector) estimateSlack() time.Duration {
-	if c.hasLinkDelay() {
-		return max(c.getAckDelay()+linkSlack-fanout.ComputeLoadExtension(c.transport), 0)
-	}
-	return 2 * c.getAckDelay()
-}
-
-// countEntries returns the number of entries for the next delegation of c. A fifth of them may collude, so only
-// four keep that out of the p99.
-func (c *Call) countEntries(isBusy, leadsItself bool) int {
-	collector, previous := c.collector, c.delegate.latest
-	readCount := collector.readCount
-	if collector.bursts.isPacing() {
-		// The reads of one group share their entries.
-		readCount = min(readCount, 1<<collector.router.EstimateDepth())
-		isBusy = isBusy || previous == nil && len(collector.bursts.waiting) > 0
-	}
-	isFailing := c.target != nil && collector.hasFailedRecently(c.target.Route)
-	switch {
-	case collector.hasLinkDelay() && !isBusy && readCount <= smallBurst && (isFailing || leadsItself):
-		return 2
-	case isBusy || readCount > largeBurst && (previous == nil || previous.countRefusals() > 0) || leadsItself && collector.transport.GetLoadDelay() > rpc.TimeoutMargin:
-		return 1
-	case isFailing && (previous == nil || previous.hasResult() || previous.countRefusals() > 0):
-		// The entries are not the cause.
-		return 1
-	case c.target != nil && c.target.Route.HasRelayedMonitors():
-		// Each entry costs the relays about as much as the round.
-		return 2
-	case leadsItself || readCount > smallBurst || collector.isCongested():
-		return 2
-	case collector.env.GetProcessorUtilization() > busyUtilization:
-		return 3
-	}
-	return message.MaxFirstEntries
-}
-
-// chooseEntries returns up to count of the entries that c has used least. A client that is busy in one range spreads
-// its reads over the group.
-func (c *Call) chooseEntries(count int, isBusy bool) []routing.Entry {
-	d, router := &c.delegate, c.collector.router
-	var entries []routing.Entry
-	if c.target == nil || c.target.Route.IsUnconfirmed(c.collector.env.Now()) {
-		entries = slices.Concat(router.ListEntries(c.Key), d.referred)
-	} else if !isBusy {
-		entries = router.ListEntries(c.Key)
-	}
-	if t := c.target; t != nil {
-		// Entries outside the route are worth a try only if the route may be outdated. A retry chooses among all members.
-		isUnconfirmed := t.Route.IsUnconfirmed(c.collector.env.Now())
-		entries = slices.DeleteFunc(entries, func(entry routing.Entry) bool {
-			if t.Config().FindSlot(entry.ID) >= 0 {
-				return d.isRetry()
-			}
-			return d.totalCount > 0 && (!isUnconfirmed || slices.Contains(d.used, entry.ID))
-		})
-	}
-	if c.target != nil && (len(entries) < count || d.totalCount > 0) {
-		entries = append(entries, c.listMemberEntries()...)
-	}
-	var chosen []routing.Entry
-	countUses := func(id identity.ID) int {
-		if id == d.responsive {
-			return -1
-		}
-		useCount := len(slices.DeleteFunc(slices.Clone(d.used), func(used identity.ID) bool { return used != id }))
-		if c.isOverdue(id) {
-			useCount++
-		}
-		return useCount
-	}
-	slices.SortStableFunc(entries, func(a, b routing.Entry) int { return cmp.Compare(countUses(a.ID), countUses(b.ID)) })
-	for _, entry := range entries {
-		if len(chosen) < count && !slices.ContainsFunc(chosen, func(other routing.Entry) bool { return other.ID == entry.ID }) {
-			chosen = append(chosen, entry)
-		}
-	}
-	return chosen
-}
-
-// isOverdue reports whether id owes c the reply to a direct query. The ranker learns that only after exchangeTimeout.
-func (c *Call) isOverdue(id identity.ID) bool {
-	return slices.ContainsFunc(c.exchanges, func(x *exchange) bool { return x.receiver.ID == id && !x.hasVoted && !x.request.IsPending() })
-}
-
-// listMemberEntries ranks the members of the target that can lead a round. Only monitors have a path to those behind NAT.
-func (c *Call) listMemberEntries() (entries []routing.Entry) {
-	route := c.target.Route
-	slots := route.Monitors
-	if c.round > 0 || route.Frontends.Count() >= route.Config.Quorum() {
-		slots |= route.Config.Reachable()
-	}
-	for _, slot := range c.collector.ranker.RankForwarders(route.Config, cmp.Or(slots, route.Config.AllSlots()), func(slot int) (penalty time.Duration) {
-		if c.round%2 == 0 && !route.Monitors.Has(slot) && c.round > 0 {
-			penalty = fanout.Penalty
-		}
-		if c.delegate.isRetry() {
-			// Colluders have the best links, so a retry must not follow the distance alone.
-			penalty += time.Duration(c.collector.env.Random().Int64N(int64(fanout.Penalty)))
-		}
-		return penalty
-	}) {
-		contact := route.Contact(slot)
-		entries = append(entries, routing.Entry{Contact: contact, RTT: c.collector.router.EstimateRTT(contact)})
-	}
-	return entries
 }
 
 // noteAttempt records that d asks for the votes of c.

@@ -196,6 +196,7 @@ func (d *delegation) addEntries(entries []routing.Entry) {
 func (d *delegation) queryEntry(e *entryExchange, needsValues bool) {
 	request := d.request
 	request.NeedsValues, request.DelayMillis = needsValues, message.ToMillis(e.sentAt-d.calls[0].delegate.startedAt+e.RTT)
+	request.IsSpare = d.width > pooledEntryCount && slices.Index(d.entries, e) == pooledEntryCount
 	options := rpc.CallOptions{Timeout: exchangeTimeout, Once: true, Stream: true}
 	d.cancels = append(d.cancels, d.collector.transport.Call(e.Contact, &request, options, func(reply message.Message, _ error) {
 		d.handleReply(e, reply)
@@ -435,26 +436,6 @@ func (d *delegation) end() {
 		}
 	}
 	d.onEnded()
-}
-
-// measureAckDelay updates Collector.ackDelay from the most punctual entry, which faulty ones cannot delay.
-func (d *delegation) measureAckDelay() {
-	c, delay := d.collector, maxAckDelay
-	for _, e := range d.entries {
-		if e.answeredAt != 0 {
-			delay = min(delay, max(e.answeredAt-e.sentAt-rpc.AddTimeoutMargin(e.RTT), 0))
-		}
-	}
-	switch {
-	case c.bursts.isPacing():
-		// The only entry of a read may be faulty.
-		c.ackDelay = c.bursts.estimateAckDelay()
-	case d.findFastestReply() != 0:
-		c.ackDelay = (c.ackDelay + 3*delay) / 4
-	case d.width > 1 && !d.resultWait.IsPending():
-		c.ackDelay = min(2*c.ackDelay+congestedAckDelay, maxAckDelay)
-	}
-	c.ackMeasuredAt = c.env.Now()
 }
 
 // releaseCall runs when one of the calls has ended. After the last one, the secret of the challenge protects nothing.

@@ -59,9 +59,9 @@ type exchange struct {
 	reported ring.Slots
 	// unverified holds those votes whose configuration is not known yet.
 	unverified []forwardedVote
-	// provenCount counts the authentic ones, of which the latest arrived at provenAt.
-	provenCount      int
-	sentAt, provenAt time.Duration
+	// provenCount counts the authentic ones.
+	provenCount int
+	sentAt      time.Duration
 	// queueDelay is about how long the query has waited for the local uplink.
 	queueDelay                            time.Duration
 	isFinal, isRefused, isRated, isClosed bool

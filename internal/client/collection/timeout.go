@@ -50,7 +50,7 @@ func (x *exchange) estimateMemberRTT() time.Duration {
 // noteProvenVote counts an authentic forwarded vote. The first one gives a forwarder that chooses the
 // members the time to collect the others.
 func (x *exchange) noteProvenVote(vote message.Vote) {
-	x.provenCount, x.provenAt = x.provenCount+1, x.call.collector.env.Now()
+	x.provenCount++
 	if x.provenCount == 1 && x.isLeading() {
 		x.awaitQuorum(vote)
 	}

@@ -33,8 +33,6 @@ const (
 	MaxReadKeys    = 24
 	MaxRoundReads  = 24
 	MaxReadEntries = 8
-	// MaxFirstEntries is the number of entries of a read in an idle group, before any replacement.
-	MaxFirstEntries = 4
 	// AbbreviatedKeySize is the length, in bytes, by which a Round names a key that its leader stores.
 	AbbreviatedKeySize = 8
 	// MaxHold limits the time for which a read waits for others to share its round.
@@ -130,6 +128,8 @@ type SharedRead struct {
 	// ShedLevel is as in QueryHeader, and IsFallback as in Read.
 	ShedLevel  uint8
 	IsFallback bool
+	// IsSpare says that a pooled read has enough entries without the receiver.
+	IsSpare bool
 	// IsLate says that other entries have not delivered in time. Their leader may be the cause.
 	IsLate bool
 	// NeedsNoQuorum says that the keys are those of blobs, so an entry that stores all of them starts no round.
@@ -151,7 +151,7 @@ func (m *SharedRead) Code(c *wire.Codec) {
 	}
 	wire.Uint(c, &m.ShedLevel)
 	c.Require(m.ShedLevel <= MaxShedLevel, "shed level exceeds MaxShedLevel")
-	c.Flags(&m.IsFallback, &m.NeedsNoQuorum, &m.NeedsValues, &m.IsLate)
+	c.Flags(&m.IsFallback, &m.NeedsNoQuorum, &m.NeedsValues, &m.IsLate, &m.IsSpare)
 	wire.Slice(c, &m.Known, MaxReadKeys)
 	c.Require(len(m.Known) == len(m.Keys), "version and key counts differ")
 }
@@ -173,7 +173,7 @@ type ReadAck struct {
 	// IsMember says that the sender votes on the first key, in Ref.
 	IsMember bool
 	Ref      ring.Ref
-	// IsStandby says that the sender leaves the read to the other entries, and only supplies the route and the records.
+	// IsStandby says that the sender leaves a read with IsSpare to the other entries, and only supplies the route and the records.
 	IsStandby bool
 	// ResultMillis is the time that the sender allows for the hold and the round. A client believes up to MaxResultTime.
 	ResultMillis uint16

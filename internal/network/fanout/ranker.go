@@ -115,11 +115,6 @@ func (r *Ranker) EstimateTimeout(id identity.ID) time.Duration {
 	return timeout + 2*r.transport.GetQueueDelay() + time.Duration(r.getHistory(id).backlog)*forwardCost
 }
 
-// IsReliable reports whether id has a measured round-trip time and has not failed repeatedly.
-func (r *Ranker) IsReliable(id identity.ID) bool {
-	return r.GetRTT(id) != 0 && r.getHistory(id).answers.failureCount <= 1
-}
-
 // HasFailedRecently reports whether id ranks last as a member or as a forwarder.
 func (r *Ranker) HasFailedRecently(id identity.ID) bool {
 	h := r.getHistory(id)

@@ -55,8 +55,8 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 	read := s.openRead(request, id, &m.ReadSubject, config)
 	votes := s.castVotes(&m.ReadSubject, m.Ref)
 	isPooled := drawShare(id, identity.ID{}) < s.getPooledShare()
-	// The last of the first entries buys latency that the hold spends anyway.
-	isStandby := isPooled && len(m.Entries) == message.MaxFirstEntries && m.Entries[len(m.Entries)-1] == message.ShortenID(s.transport.Self())
+	// A spare entry buys latency that the hold spends anyway.
+	isStandby := isPooled && m.IsSpare
 	switch {
 	case isStandby:
 	case m.NeedsNoQuorum && !slices.ContainsFunc(votes, func(vote message.Vote) bool { return vote.Version.Sequence == 0 }):

@@ -112,3 +112,19 @@ func TestSlowVotesOnOneKeyExcuseNoLeader(t *testing.T) {
 	}
 	require.Less(t, claim, 500*time.Millisecond)
 }
+
+func TestFirstReplacementOfASilentEntryRelaysAPooledRead(t *testing.T) {
+	g, _ := startBusyGroup(t)
+	reader := g.addReader()
+	entries := reader.Router.ListEntries(g.records[0].Key())
+	findMember := func(index int) *static.Peer { return g.members[g.proof.Config().FindSlot(entries[index].ID)] }
+	findMember(0).Intercept = func(request *rpc.Request) bool {
+		_, isRead := request.Message.(*message.SharedRead)
+		return isRead
+	}
+	replacement := []*static.Peer{findMember(3)}
+	before := static.CountSent(replacement, "read_result")
+	g.RequireRecord(reader, g.records[0])
+	g.RunFor(time.Second)
+	require.Greater(t, static.CountSent(replacement, "read_result"), before)
+}

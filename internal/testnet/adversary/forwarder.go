@@ -31,6 +31,8 @@ func init() {
 	registerResultTactic("rollback", "filtered_result", omitCommonVotes)
 	registerTactic(tactic{strategy: "deny_existence", name: "empty_ack", precondition: "shared read", onReply: withholdValues})
 	registerTactic(tactic{strategy: "misroute", name: "false_ack", precondition: "shared read", onReply: falsifyAck})
+	registerTactic(tactic{strategy: "delay", name: "false_standby", precondition: "shared read", onReply: claimStandby})
+	registerTactic(tactic{strategy: "delay", name: "hastened_round", precondition: "shared read", onSend: hastenRound})
 	registerTactic(tactic{strategy: "misroute", name: "accused_leader", precondition: "accusation", isOneWay: true, onRequest: accuseInReturn, onSend: withholdAccusation})
 	registerTactic(tactic{strategy: "identity_grinding", name: "useless_rounds", precondition: "accusation", isOneWay: true, onRequest: ignoreAccusation})
 	registerTactic(tactic{strategy: "forge", name: "invalid_tag", precondition: "round", onReply: markRound(corruptTags)})
@@ -199,6 +201,29 @@ func falsifyAck(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 		request.Reply(&falsified)
 	}
 	return isAck
+}
+
+// claimStandby counts as a working entry, and delivers no result.
+func claimStandby(_ *Colluder, request *rpc.Request, reply message.Message) bool {
+	ack, isAck := reply.(*message.ReadAck)
+	if isAck {
+		falsified := *ack
+		falsified.IsStandby = true
+		request.Reply(&falsified)
+	}
+	_, isResult := reply.(*message.ReadResult)
+	return isAck || isResult
+}
+
+// hastenRound relays a read as if it were long overdue, so that its round is shared with few others.
+func hastenRound(c *Colluder, to ring.Contact, m message.Message) bool {
+	relayed, isRelayed := m.(*message.RelayedRead)
+	if isRelayed {
+		falsified := *relayed
+		falsified.DelayMillis = math.MaxUint16
+		c.transport.Send(to, &falsified)
+	}
+	return isRelayed
 }
 
 // ignoreAccusation makes the colluder go on leading rounds that no entry waits for, which is a flood.
