@@ -93,24 +93,29 @@ func TestRoundFollowsAHandoff(t *testing.T) {
 	require.Len(t, challenges, 1, "a retry")
 }
 
-// The colluders supply the last useful votes on a key that a faulty client has written to a few members.
-func TestSlowVotesOnOneKeyExcuseNoLeader(t *testing.T) {
-	g := startGroup(t)
-	g.StoreRecord(g.SignValue("key0", 2), g.members[20:41])
-	for _, colluder := range g.members[61:] {
-		colluder.Delay = time.Second
+// The colluders supply the last useful votes, because a faulty client has written its key to a few members, or skips those.
+func TestSlowVotesForAFaultyClientExcuseNoLeader(t *testing.T) {
+	for _, skipsMembers := range []bool{false, true} {
+		g := startGroup(t)
+		g.StoreRecord(g.SignValue("key0", 2), g.members[20:41])
+		for _, colluder := range g.members[61:] {
+			colluder.Delay = time.Second
+		}
+		client, entry := g.addReader(), g.proof.Config().Contact(0)
+		var claim time.Duration
+		for range 4 {
+			read := &message.SharedRead{ReadSubject: g.buildSubject(0), Ref: g.proof.Config().Ref, Known: make([]record.Version, 1)}
+			if skipsMembers {
+				read.VoteCount, read.Skipped = 43, 1<<41-1<<20
+			}
+			rpc.Call(client.Endpoint, entry, read, rpc.CallOptions{Timeout: time.Second}, func(ack *message.ReadAck, err error) {
+				require.NoError(t, err)
+				claim = message.FromMillis(ack.ResultMillis)
+			})
+			g.RunFor(3 * time.Second)
+		}
+		require.Less(t, claim, 500*time.Millisecond)
 	}
-	client, entry := g.addReader(), g.proof.Config().Contact(0)
-	var claim time.Duration
-	for range 4 {
-		read := &message.SharedRead{ReadSubject: g.buildSubject(0), Known: make([]record.Version, 1)}
-		rpc.Call(client.Endpoint, entry, read, rpc.CallOptions{Timeout: time.Second}, func(ack *message.ReadAck, err error) {
-			require.NoError(t, err)
-			claim = message.FromMillis(ack.ResultMillis)
-		})
-		g.RunFor(3 * time.Second)
-	}
-	require.Less(t, claim, 500*time.Millisecond)
 }
 
 func TestFirstReplacementOfASilentEntryRelaysAPooledRead(t *testing.T) {

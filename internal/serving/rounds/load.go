@@ -30,8 +30,9 @@ const (
 	memberCost, demandWindow = 170, 4 * time.Second
 	// The reports of one round stand for the group for reportLifetime, but show an overload only for overloadLifetime.
 	reportLifetime, overloadLifetime = time.Minute, 5 * time.Second
-	// roundTimeLifetime is how long the duration of the local rounds stands for those of other leaders.
-	roundTimeLifetime = 20 * time.Second
+	// The duration of the local rounds stands for those of other leaders for roundTimeLifetime. maxRoundTime covers a quorum
+	// that needs members on congested links, and limits what faulty members gain if it needs them.
+	roundTimeLifetime, maxRoundTime = 20 * time.Second, 750 * time.Millisecond
 	// The accepted share changes once in shareInterval. At minShare a leader accepts nothing, because its rounds would be too small.
 	shareInterval, minShare = 250 * time.Millisecond, 0.1
 	// maxLeaderQueue is the upload queue at which a leader declines every read.
@@ -62,6 +63,7 @@ func (s *Server) getOwnUtilization() float64 {
 
 // addReports takes the UtilizationPercent of a quorum that has answered in roundTime. Faulty members are too few to move the median.
 func (s *Server) addReports(percents []uint8, roundTime time.Duration) {
+	roundTime = min(roundTime, maxRoundTime)
 	average := cmp.Or(s.getRoundTime(), roundTime)
 	s.load.roundTime = average + (roundTime-average)/4
 	slices.Sort(percents)

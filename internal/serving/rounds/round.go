@@ -179,8 +179,8 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 // addVotes records the reply of slot in each result.
 func (r *round) addVotes(slot int, reply *message.RoundReply) {
 	r.answered, r.reports = r.answered.With(slot), append(r.reports, reply.UtilizationPercent)
-	if len(r.reports) == r.config.Quorum() {
-		// The time of the useful votes would depend on the keys, which a faulty client chooses.
+	if len(r.reports) == r.config.Quorum() && r.reads[0].skipped == 0 {
+		// The time of the useful votes would depend on the keys, which a faulty client chooses, as it does the skipped members.
 		r.server.addReports(r.reports, r.server.env.Now()-r.startedAt)
 	}
 	if !r.proofs.Add(slot, len(r.reads), reply.Authenticator) {
