@@ -115,7 +115,7 @@ func TestCopiesThatProtectABareQuorumComeFirst(t *testing.T) {
 	}
 	cluster.CrashPeers(members[:5])
 	require.True(t, n.RunUntil(time.Minute, func() bool { return len(learners) > 0 }))
-	n.RunFor(15 * time.Second)
+	n.RunFor(6 * time.Second)
 	clear(learners)
 	n.RunFor(5 * time.Second)
 	require.Len(t, learners, 2)
