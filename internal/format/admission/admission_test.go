@@ -1,8 +1,8 @@
 package admission
 
 import (
-	"math/rand/v2"
 	"math"
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
