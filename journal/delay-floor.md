@@ -27,6 +27,7 @@ The [brake](transport-stalls.md) counted calls without a timely answer. Dead pee
 | The brake | 25 | 33, 25, 26 | 49 |
 | The floor delays retransmissions | 25 | 29, 19, 18 | 81 |
 | The floor in the load signal | 25 | 24, 19, 19 | 82 |
+| The final code, with other changes | 25 | 30, 21, 24 | 56 |
 
 The signal cuts the membership traffic of the first slow minute from 4.7 to 1.8. **The minute after got worse** in these runs: it consists of summaries, copies and membership messages of four reconfigurations, and we did not trace why they cost more.
 
@@ -34,6 +35,8 @@ The signal cuts the membership traffic of the first slow minute from 4.7 to 1.8.
 
 Each failed call to a peer now adds two steps to the backoff of the next. In a 45 s partition of 100 peers, pings fell from 10.3 to 8.4 per peer-second. A backoff factor of 2 instead of 1.5 gave 7.8, and was not kept,
 because a probe then has five attempts instead of seven. Most of the rest are first probes, which a failure detector needs.
+
+With 200 peers on rented cores, that partition saturates the machines, and p99 was still 6.6 s from 30 s after its end on one of two seeds. Keeping calls off relays under load, as the brake did, changed nothing there.
 
 ## Wrong guesses
 

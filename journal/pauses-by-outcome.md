@@ -11,7 +11,7 @@ The writers never slowed down. Replies that follow a commit were no samples of t
 
 1. A reply reports how long its handler took, so writes measure queues too, and leaders refuse new writes.
 2. A pause doubles from 1 to 8 s with each round that an overload fails, and loses a fifth with each success.
-3. A pong reports the utilization. A pausing client pings every 2 s, and a member that is half idle cuts the pause to a quarter.
+3. A pong reports the utilization. A pausing client pings every 2 s, and a member under 80% cuts the pause to a quarter.
 
 | Simulated: 12 writers, 100 peers on two cores. Records saved in 100 s | Rented cores | 2 times slower | Uniform cores, 5 times slower |
 |---|--:|--:|--:|
@@ -30,6 +30,9 @@ The writers never slowed down. Replies that follow a commit were no samples of t
 | At 10 times | 3.2, 3.4 | 3.8, 4.0 |
 | Blobs at the former rate | 3.5, 3.6 | 6.0, 6.8 |
 
+That table has a threshold of 50% for the third change. A model tester showed that members at 55%, as on calm rented machines, then never end the pauses: 351 of 480 reads failed after a stall.
+With 80% and later code, the rows are 11.3 and 11.6; 9.8 and 10.8; 7.9 and 12.2; not run; 3.2 and 3.1; 4.7 and 5.9.
+
 From 30 s after these overloads, the p99 of lookups was under 0.5 s. The third change also closes an [older bug](pause-after-a-stall.md): the wait for the processor cannot tell the end of an overload from its relief by the pauses, but the utilization can.
 After stalls of 16 s, a client with a lossy link failed 398 reads with only the second change, and none with the third.
 
@@ -44,5 +47,8 @@ After stalls of 16 s, a client with a lossy link failed 398 reads with only the 
 | Every retry precedes newer reads | 82 reads a second instead of 126, because members refuse a read by its level, and so refuse it again. Only a read that lacks few votes goes first |
 
 ## Open
+
+A group whose uplinks are saturated while 5 of its 16 members crash serves 8 to 17% of its lookups in the worst 20 s (eight seeds). After a mass resume on one slow core, 62 to 85% succeed in the first 30 s, and p99 is 0.3 s afterwards (four seeds).
+`sustained_overload` was too slow to simulate on four cores. A shortened one served 51% of seven times the load until we stopped it after 40 s.
 
 The write queue and the window are still two mechanisms: the first shares a client's uplink fairly between owners, and only the second reacts to congestion. The simulator charges a dropped request as much as a served one, so its queues reach 20 s.

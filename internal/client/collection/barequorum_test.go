@@ -84,6 +84,9 @@ func countFailedReadsAfterStalls(t *testing.T, duration time.Duration) (failureC
 	c := static.New(t)
 	members := c.AddMembers(16)
 	reader := addJitteryReader(c, members, 0.03)
+	for _, member := range members {
+		member.Utilization = 0.7
+	}
 	static.KillPeers(members[:5])
 	require.Zero(t, countFailedReads(c, reader, 10*time.Second))
 	for range 8 {

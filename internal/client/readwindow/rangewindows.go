@@ -16,7 +16,7 @@ const (
 	// minSaturatedWait is the wait of a member for its processor that explains a failed round.
 	minSaturatedWait = 50 * time.Millisecond
 	// maxIdlePercent is the utilization of a member below which the pauses are too long.
-	maxIdlePercent = 50
+	maxIdlePercent = 80
 	// minOverloadDelay is the load signal that does, and that the jitter of a home link does not reach.
 	minOverloadDelay = 400 * time.Millisecond
 	// saturationLifetime outlasts two of the longest pauses.

@@ -148,11 +148,7 @@ func TestKnownBugSaturatedGroupDetectsAFastStormTooLate(t *testing.T) {
 func TestKnownBugOverloadWithChurnServesFewLookups(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	// About three seeds in eight meet the target in all windows.
-	var result *report.Report
-	for seed := uint64(1); seed <= 6 && (result == nil || result.Passed); seed++ {
-		result = simulateOverload(t, "saturated_uplinks", 0, func(s *scenario.Scenario) { s.Seed = seed })
-	}
+	result := simulateOverload(t, "saturated_uplinks", 0)
 	expectMissedLimit(t, result, "min_lookup_success_share", 0.05)
 }
 
