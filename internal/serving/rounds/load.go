@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// A pooled read waits until its way to the leader and its hold take a budget together. That is minBudget at
-	// pooledUtilization and BusyBudget from busyUtilization, before queues grow. A distant or late read still waits minHold.
-	minBudget, BusyBudget, minHold = 250 * time.Millisecond, 360 * time.Millisecond, 60 * time.Millisecond
+	// BusyBudget is the time that the way of a pooled read to its leader and its hold take together, from busyUtilization.
+	BusyBudget = 360 * time.Millisecond
+	// At pooledUtilization that is minBudget. A distant or late read still waits minHold.
+	minBudget, minHold = 250 * time.Millisecond, 60 * time.Millisecond
 	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization.
 	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.55
 	// The hold rises to message.MaxHold between these utilizations, where the alternative is a longer wait for the processors.
