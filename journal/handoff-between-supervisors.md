@@ -7,7 +7,7 @@ Our guess that they shared the cause of seed 60 was wrong for all of them.
 |---|---|---|---|
 | 4000065, 4000930, and 5000130 at f3dd496 | The last range stalled in the epoch that hands its orders from one supervisor to another. Nobody could order that recovery, although both ran | The first stores the plan and permits it, and the second orders it | `TestHandoffBetweenTwoSupervisorsIsRecoveredByBoth` |
 | The same | Most such handoffs were needless. A supervisor took over from one that could not sign lists, as every one is just after the genesis | It asks whether the other can *order*: a working disk, and contact to peers | `TestGenesisOnSlowLinksChangesNoOrderer` |
-| 4001791 | A survivor had a new address, and all its relays were dead. The survey of a reset used no supervisor as a relay, and the other steps did so only for members behind NAT | Every step does, for every member | `TestResetFindsASurvivorThatOnlyTheSupervisorReaches` |
+| 4001791 | A survivor had a new address, and all its relays were dead. The survey of a reset used no supervisor as a relay, and the other steps did so only for members behind NAT | Every step does, for every member, and at once for a silent one. A model tester showed that the last of five relays often gets no turn | `TestResetFindsSurvivorsThatOnlyTheSupervisorReaches` |
 | 4001689 | The command had added a stalled neighbour, whose successor then had one member. It rightly refused a rollback of a range that was not named, but gave no next step | The error names the prefix to add, and the campaign's operator adds it | `TestRangeThatIsNotNamedLosesNothing` |
 | 4000858 | The campaign saw convergence while an order was on its way, so its operator had left when that successor lacked a majority | It waits for the order. The seed ends in that [known issue](successor-without-majority.md) | |
 | 4001580 | The check expected a sync for an expired blob | It does not | |

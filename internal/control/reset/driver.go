@@ -62,11 +62,34 @@ type supervisorRelay struct {
 	network *ring.Network
 }
 
+// Call also asks a silent member through the supervisors alone, because the timeout can end before their turn.
 func (t supervisorRelay) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
-	if !t.network.IsSupervisor(to.ID) {
-		to.Relays = slices.Concat(to.Relays, t.network.ListSupervisors())
+	if t.network.IsSupervisor(to.ID) {
+		return t.Transport.Call(to, m, options, onReply)
 	}
-	return t.Transport.Call(to, m, options, onReply)
+	supervisors, link := t.network.ListSupervisors(), t.GetLink(to.ID)
+	to.Relays = slices.Concat(to.Relays, supervisors)
+	contacts := []ring.Contact{to}
+	if link.LastReceived == 0 || link.FailureCount > 0 {
+		contacts = append(contacts, ring.Contact{ID: to.ID, Relays: supervisors})
+	}
+	var cancels []env.Cancel
+	cancelAll := func() {
+		for _, cancel := range cancels {
+			cancel()
+		}
+	}
+	pendingCount := len(contacts)
+	for _, contact := range contacts {
+		cancels = append(cancels, t.Transport.Call(contact, m, options, func(reply message.Message, err error) {
+			pendingCount--
+			if err == nil || pendingCount == 0 {
+				cancelAll()
+				onReply(reply, err)
+			}
+		}))
+	}
+	return cancelAll
 }
 
 // GetTransport returns a transport that also reaches the members that have lost all their relays.

@@ -1,7 +1,9 @@
 package loader_test
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,13 +58,18 @@ func TestLoadAdaptsToASlowUplink(t *testing.T) {
 	o.RequireAllSaved()
 }
 
-// That is so for a member whose address has changed after the loss of all its relays.
-func TestResetFindsASurvivorThatOnlyTheSupervisorReaches(t *testing.T) {
-	o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
-	members, supervisor := o.listMembers(0), o.Parameters.Supervisor.Address
-	cluster.CrashPeers(members[minPromises:])
-	isolated := members[0].Host.Address()
-	o.DropPackets(func(from, to netip.AddrPort) bool { return to == isolated && from != supervisor })
-	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true}, loader.OutcomeSurvivors)
-	o.RequireAllSaved()
+// That is so for a member whose address has changed after the loss of all its relays. The slot selects their order.
+func TestResetFindsSurvivorsThatOnlyTheSupervisorReaches(t *testing.T) {
+	slowtest.Skip(t)
+	for slot := range groupSize - minPromises {
+		t.Run(fmt.Sprint(slot), func(t *testing.T) {
+			o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
+			members, supervisor := o.listMembers(0), o.Parameters.Supervisor.Address
+			isolated := members[slot].Host.Address()
+			cluster.CrashPeers(slices.Delete(members, slot, slot+1)[:groupSize-minPromises])
+			o.DropPackets(func(from, to netip.AddrPort) bool { return to == isolated && from != supervisor })
+			o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true}, loader.OutcomeSurvivors)
+			o.RequireAllSaved()
+		})
+	}
 }
