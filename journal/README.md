@@ -35,7 +35,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Accepted directories displaced a newer group, and its saved writes were lost](accepted-directories-displace-a-newer-group.md)
 - [A backup that was unpacked over its directories was corrupt](backup-unpacked-over-a-longer-log.md)
 - [Ballots made deletions fail in a nearly full range](ballots-in-a-full-range.md)
-- [Six campaign seeds fail, and recoveries are slow, after shared rounds](checks-after-shared-rounds.md)
+- [Six campaign seeds fail, and recoveries are slow, after shared rounds](checks-after-shared-rounds.md), and [their causes](handoff-between-supervisors.md)
 - [Five campaign seeds fail after the redesign of writes and resets](seeds-after-the-redesign.md)
 - [A degraded half took its healthy sibling down](merge-with-a-degraded-half.md)
 - [A client returns a blob, and later "not found" (U22)](blob-then-absent.md)

@@ -48,6 +48,7 @@ Real processes on tmpfs, with production timing, round trips of 80 ms, and a get
 |---|--:|--:|--:|---|
 | 140 peers, two groups | 26; about 27; 24 | 14; 14; 11 | 15; 15; 10 | With the first change, which an arbiter does not use |
 | 100 peers, one group | 24; 31 | 10; **18** | 12; **18** | The same. The second run showed the wait in the takeover |
+| 80 peers, one group | 26 | 12 | 12 | With both, beside other tests. The plan kept ten dead members |
 
 A pause of 22 members for 5 s started no recovery. Of the 10 to 14 s, 8 pass before the first stall report, and that rule forbids under 5.6 s. The request takes 1 s, the arbiter's epoch 1 s, the promises 1 s,
 and the takeover from 0.2 to 3 s, since it waits for the slowest survivor.

@@ -69,3 +69,19 @@ The same machine completes a run with the request rates of a million peers (`--p
 | One stays down in a storm | 0.9 | 1.2 | 3.4 MB/s | 1.2 MB/s |
 
 Three times that would be 2.7 cores, 4.2 at the peak, and up to 33 MB/s. That is an extrapolation, and the bandwidth omits the traffic between supervisors.
+
+### One supervisor's share
+
+`--emulate-others` runs one real supervisor with the load that it has among ten: its fifth of the peers, the proofs of all groups, the lists and probes of a tenth, and its part of every other list.
+The other nine are emulated, so **the whole network has still not run.** Five cores, tmpfs and loopback, at 76c79d1a; one run each. Bandwidth includes the other supervisors.
+
+| Run | Result | Cores: mean, peak | Memory | Peak upload, download |
+|---|---|--:|--:|--:|
+| 3 million peers, 32,768 groups | It registered its 600,000 peers in 201 s, learned all groups, and ended its refill after 357 s. **Only 942 lists were drawn** | 1.0, 1.5 | 5.5 GB | 9, 9 MB/s |
+| The same rates (`--peers 750000 --speedup 4`), from the key alone | All 8,192 groups got a list | 0.9, 1.6 | 1.4 GB | 13, 10 MB/s |
+| The same, while one supervisor is lost in a storm | All got their next list within 1.33 intervals | 1.2, 1.8 | 1.6 GB | 13, 15 MB/s |
+
+In the first run, beside which tests ran at idle priority, the emulated peers reached their memory limit of 8 GiB, and fell up to 112 s behind. The supervisor's socket also dropped 2.2 million datagrams. We take those for the bursts of the lagging peers, since the second run dropped 708, but have not shown it.
+The [second run](../reports/registration-share.json) exits with an error too: the supervisor reported false outages of 83 ranges in the first 70 s, while the peers were up to 19 s behind, and of one more in the storm.
+
+The first attempt needed 14 GB for the peers, because each had a table of handlers of 2 kB.
