@@ -3,7 +3,6 @@ package statesync
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/keyspace"
@@ -26,13 +25,6 @@ const (
 	maxNearCount       = 128
 )
 
-// The rate of background copies, in records per second, falls from maxCopyRate at a processor utilization of minPacedUtilization to
-// minCopyRate at maxPacedUtilization. A record takes a small machine a third of a millisecond, so the rate settles without oscillation.
-const (
-	maxCopyRate, minCopyRate                 = 600, 100
-	minPacedUtilization, maxPacedUtilization = 0.3, 0.85
-)
-
 // rangeCopy copies one prefix from many members in parallel.
 type rangeCopy struct {
 	service     *Service
@@ -50,7 +42,7 @@ type copySubscriber struct {
 	buildSource func() (*ring.Config, Scope)
 	// picker is shared by the parts, so that each unusable member costs one timeout.
 	picker *Picker
-	// hasSlack is that of CopyInBackground.
+	// hasSlack is that of CopyInBackground, and nil for Copy.
 	hasSlack func() bool
 	onDone   func()
 }
@@ -58,10 +50,11 @@ type copySubscriber struct {
 // Copy calls onDone once prefix is copied. buildSource names the members to copy from. A copy proves
 // nothing; it keeps a later merge or takeover short. Concurrent copies of one prefix share their work.
 func (s *Service) Copy(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), onDone func()) env.Cancel {
-	return s.CopyInBackground(prefix, buildSource, func() bool { return false }, onDone)
+	return s.CopyInBackground(prefix, buildSource, nil, onDone)
 }
 
 // CopyInBackground is Copy, but leaves the processors and uplinks to lookups while hasSlack holds for all copies of prefix.
+// Without slack, it slows down only on a saturated processor.
 func (s *Service) CopyInBackground(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), hasSlack func() bool, onDone func()) env.Cancel {
 	subscriber := &copySubscriber{buildSource: buildSource, hasSlack: hasSlack, onDone: onDone}
 	c := s.copies[prefix]
@@ -83,20 +76,6 @@ func (s *Service) CopyInBackground(prefix keyspace.Prefix, buildSource func() (*
 			c.stop()
 		}
 	}
-}
-
-func (c *rangeCopy) isBackground() bool {
-	return !slices.ContainsFunc(c.subscribers, func(subscriber *copySubscriber) bool { return !subscriber.hasSlack() })
-}
-
-// paceCopy charges recordCount records to the background copies of the peer, and returns the wait before the next request.
-func (s *Service) paceCopy(recordCount int) time.Duration {
-	spareShare := (maxPacedUtilization - s.Env.GetProcessorUtilization()) / (maxPacedUtilization - minPacedUtilization)
-	if spareShare < 1 {
-		rate := minCopyRate + max(spareShare, 0)*(maxCopyRate-minCopyRate)
-		s.copyBudget.Charge(s.Env.Now(), time.Duration(float64(recordCount)/rate*float64(time.Second)))
-	}
-	return s.copyBudget.GetBacklog(s.Env.Now())
 }
 
 func (c *rangeCopy) stopParts() {

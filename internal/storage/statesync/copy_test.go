@@ -143,6 +143,12 @@ func TestOnlyABackgroundCopyYieldsToABusyProcessor(t *testing.T) {
 	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.9, true).Seconds(), 5, "seconds at the lowest rate")
 }
 
+func TestCopiesSlowDownOnASaturatedProcessor(t *testing.T) {
+	slowtest.Skip(t)
+	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.99, false).Seconds(), 6, "seconds without slack")
+	require.InDelta(t, 150, measureCopyOnBusyCore(t, 0.99, true).Seconds(), 30, "seconds with slack")
+}
+
 func TestBusySuppliersLeaveABackgroundCopyToTheOthersUpToAThirdOfThem(t *testing.T) {
 	slowtest.Skip(t)
 	records := syncgroup.SignRecords(t, 6000, 1, 100)
