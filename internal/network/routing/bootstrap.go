@@ -91,10 +91,10 @@ func (r *Router) discoverBootstrapID(index int, onDone func(error)) {
 	if len(b.discoveries[index]) > 1 {
 		return
 	}
-	startedAt, syncUntilConverged := r.env.Now(), r.chargeRequest(b.peers[index].Contact)
+	startedAt, recordOutcome := r.env.Now(), r.chargeRequest(b.peers[index].Contact)
 	b.racedAt = max(startedAt, 1)
 	r.transport.Discover(b.peers[index].Address, routeTimeout, func(id identity.ID, err error) {
-		syncUntilConverged(err == nil)
+		recordOutcome(err == nil)
 		callbacks, waiters := b.discoveries[index], b.waiters
 		delete(b.discoveries, index)
 		if err == nil {

@@ -57,7 +57,7 @@ func (r *Router) hasBudget(isCentral, isBackground bool) bool {
 }
 
 // chargeRequest charges a request to the peer to. The caller passes its outcome to the result.
-func (r *Router) chargeRequest(to ring.Contact) (syncUntilConverged func(isAnswered bool)) {
+func (r *Router) chargeRequest(to ring.Contact) (recordOutcome func(isAnswered bool)) {
 	startedAt, isCentral := r.env.Now(), r.isCentral(to)
 	r.addCost(1, isCentral)
 	return func(isAnswered bool) {

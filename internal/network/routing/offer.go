@@ -42,8 +42,11 @@ func (r *Router) OfferRoute(ref ring.Ref) {
 	}
 }
 
+// handleRouteOffer accepts only routes of the held pages. Elsewhere the peer could not tell a retired one from the current one.
 func (r *Router) handleRouteOffer(request *rpc.Request, offer *message.RouteOffer) {
-	if r.table.findRef(offer.Ref) == nil && !r.table.isSuperseded(offer.Ref) && request.Admit(overload.Work{Class: overload.ClassRead, Bytes: proofReplySize}) {
+	heldPages, _ := r.listHeldPages()
+	isNew := r.table.findRef(offer.Ref) == nil && !r.table.isSuperseded(offer.Ref)
+	if isNew && slices.ContainsFunc(heldPages, offer.Ref.Prefix.Overlaps) && request.Admit(overload.Work{Class: overload.ClassRead, Bytes: proofReplySize}) {
 		options := rpc.CallOptions{Timeout: routeTimeout, OnBehalfOf: request, IsNamedByRequester: true}
 		r.requestRoute(ring.Contact{ID: request.From}, offer.Ref.Prefix.FirstKey(), &offer.Ref, options, func(*Route, error) {})
 	}

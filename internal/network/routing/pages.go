@@ -190,9 +190,9 @@ func (s *pageSet) requestPage(p *page, source ring.Contact) {
 	p.sources = append(p.sources[max(len(p.sources)-maxQuickRequests+1, 0):], source.ID)
 	request := p.BuildRequest(r.ranker.Distances, uint16(r.env.Random().Uint32()))
 	options := rpc.CallOptions{Timeout: pageTimeout, Once: true}
-	syncUntilConverged := r.chargeRequest(source)
+	recordOutcome := r.chargeRequest(source)
 	rpc.Call(r.transport, source, request, options, func(reply *message.PageReply, err error) {
-		syncUntilConverged(err == nil)
+		recordOutcome(err == nil)
 		if err != nil || len(reply.Rows) == 0 {
 			p.failedAt = r.env.Now()
 			s.finishRefresh(p, false)

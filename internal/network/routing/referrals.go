@@ -94,9 +94,9 @@ func (q *referralQueue) sendBatch(b *referralBatch, isPadded bool) {
 	if isPadded {
 		options.ReplySize = len(m.Targets) * int(m.EntryCount) * entrySize
 	}
-	syncUntilConverged := r.chargeRequest(b.to.Contact)
+	recordOutcome := r.chargeRequest(b.to.Contact)
 	rpc.Call(r.transport, b.to.Contact, m, options, func(reply *message.Referral, err error) {
-		syncUntilConverged(err == nil)
+		recordOutcome(err == nil)
 		r.ranker.AddOutcome(b.to.ID, err == nil)
 		q.backlogs[b.to.ID] -= len(m.Targets)
 		if q.backlogs[b.to.ID] == 0 {

@@ -275,12 +275,15 @@ func (r *Router) acceptReply(reply *message.RouteReply, held *ring.Config, exact
 		return nil, err
 	}
 	config := proof.Config()
+	if exact != nil && *exact != config.Ref {
+		return nil, fmt.Errorf("peer sent route %s instead of %s", config.Ref, exact)
+	}
 	known := r.table.findRef(config.Ref)
 	if known != nil && len(known.Proof.Steps) <= len(proof.Steps) {
 		return known, nil
 	}
 	isSuperseded := r.table.isSuperseded(config.Ref)
-	if config.Origin == ring.OriginMergeRelease || isSuperseded && (exact == nil || *exact != config.Ref) {
+	if config.Origin == ring.OriginMergeRelease || isSuperseded && exact == nil {
 		return nil, fmt.Errorf("route %s no longer serves", config.Ref)
 	}
 	if err := proof.Verify(r.network); err != nil {

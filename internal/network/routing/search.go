@@ -290,18 +290,19 @@ func (s *search) fetchRoute(source ring.Contact) {
 	fetch := s.awaitReply(s.estimateFetchTimeout(source.ID))
 	s.fetch, s.queried[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
-	syncUntilConverged := s.router.chargeRequest(source)
+	recordOutcome := s.router.chargeRequest(source)
 	options := s.router.buildFetchOptions()
 	options.SharesDatagram = len(s.router.running) > maxPaddedSearches
 	s.router.requestRoute(source, s.key, nil, options, func(found *Route, err error) {
-		syncUntilConverged(!errors.Is(err, rpc.ErrTimeout))
+		recordOutcome(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
 		isFound := found != nil && found.Config.Prefix.Overlaps(s.options.scope)
-		if isUnchanged {
+		switch {
+		case isUnchanged:
 			s.addConfirmation(source.ID)
-		} else if isFound && s.options.isBackground {
+		case isFound && s.options.isBackground:
 			s.finish()
-		} else if isFound {
+		case isFound:
 			s.router.finishSatisfiedSearches(found.Config.Prefix, true)
 		}
 		s.router.ranker.AddOutcome(source.ID, isUnchanged || isFound)

@@ -160,9 +160,9 @@ func (s *routeSync) pullRoutes(page keyspace.Prefix, source ring.Contact, onFail
 	if !r.hasBudget(false, true) {
 		return
 	}
-	syncUntilConverged, options := r.chargeRequest(source), rpc.CallOptions{Timeout: routeTimeout, Once: true, ReplySize: routeListSize}
+	recordOutcome, options := r.chargeRequest(source), rpc.CallOptions{Timeout: routeTimeout, Once: true, ReplySize: routeListSize}
 	rpc.Call(r.transport, source, &message.RouteListRequest{Page: page}, options, func(list *message.RouteList, err error) {
-		syncUntilConverged(err == nil)
+		recordOutcome(err == nil)
 		if err != nil {
 			onFailure()
 			return

@@ -51,13 +51,26 @@ func (t *table) findRef(ref ring.Ref) *Route {
 	return nil
 }
 
-// isSuperseded reports whether newer routes cover the range of ref, whole or as two halves.
+// isSuperseded reports whether newer routes cover the range of ref, whole or as two halves, or one shows that it has split twice.
+// The proof of such an ancestor stays valid, and would otherwise take precedence over the rows of all groups in its range.
 func (t *table) isSuperseded(ref ring.Ref) bool {
 	isCovered := func(prefix keyspace.Prefix) bool {
 		r := t.find(prefix)
 		return r != nil && r.Config.Compare(ref) > 0
 	}
+	for _, r := range t.routes[t.findIndex(ref.Prefix):] {
+		if !ref.Prefix.Covers(r.Config.Prefix) {
+			break
+		}
+		if r.followsTwoSplitsOf(ref) {
+			return true
+		}
+	}
 	return isCovered(ref.Prefix.Extend(0, 1)) && isCovered(ref.Prefix.Extend(1, 1))
+}
+
+func (r *Route) followsTwoSplitsOf(ref ring.Ref) bool {
+	return r.Config.Prefix.Length > ref.Prefix.Length+1 && r.Config.Supersedes(ref)
 }
 
 // insert adds a route that is neither present nor superseded.
@@ -68,15 +81,15 @@ func (t *table) insert(added *Route) {
 	}
 	t.byPrefix[prefix] = added
 	start, end := t.findOverlapping(prefix)
-	kept := slices.DeleteFunc(t.routes[start:end], func(r *Route) bool {
-		superseded := r.Config.Prefix.Overlaps(prefix) && t.isSuperseded(r.Config.Ref)
+	kept := slices.DeleteFunc(slices.Clone(t.routes[start:end]), func(r *Route) bool {
+		superseded := added.followsTwoSplitsOf(r.Config.Ref) || r.Config.Prefix.Overlaps(prefix) && t.isSuperseded(r.Config.Ref)
 		if superseded {
 			t.unindex(r)
 			t.retire(r)
 		}
 		return superseded
 	})
-	t.routes = slices.Delete(t.routes, start+len(kept), end)
+	t.routes = slices.Replace(t.routes, start, end, kept...)
 	t.evictOldest(added.usedAt)
 	t.routes = slices.Insert(t.routes, t.findIndex(prefix), added)
 }
