@@ -5,7 +5,7 @@
 A read needs 43 votes that were cast after it began. At fa62737, each read paid for its own: [127 datagrams, and 335 / 730 ms](whole-load.md) (p50 / p99). Reads were half of the datagrams that
 saturated one-core machines, and ten times the load collapsed the busiest forwarder's uplink. The floor is 159 / 218 ms, if the nearest honest monitor collects the votes.
 
-Only sharing saves datagrams, and sharing needs a common leader and a wait. So no fixed design is both fast and cheap, and this one follows the utilization. [The manual](../docs/lookups.md#a-quorum-read) has the rules.
+Only sharing saves datagrams, and sharing needs a common leader and a wait. So no fixed design is both fast and cheap, and this one follows the utilization. [The manual](../docs/lookups.md#a-quorum-read) has the rules, and [a later entry](read-tail.md) the changes since.
 
 Figures are simulated with `scale scenarios/reference.toml --rate 10`, unless marked. *Loaded* adds `--peers 300000 --peers-per-core 50 --background 15`. About a fifth of the monitors collude, and they have the best links.
 The steps have one seed and 16 to 40 groups, so differences in p99 below 100 ms mean little.
