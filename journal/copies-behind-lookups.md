@@ -79,7 +79,10 @@ We [suspected](checks-after-shared-rounds.md) that the pacing of copies had made
 | With pacing, and almost no records | 39, 21, 19 |
 
 **The opposite is true: the copies were too fast.** A recovery needs none of them, but 39 candidates at the lowest rate, then 100 records a second, saturated the core. Every timeout of the recovery grew with that queue.
-Adding the retry delay to the pace gave 46 to 110 s over five seeds, and was dropped. The pace now falls further above a utilization of 92%.
+Adding the retry delay to the pace gave 46 to 110 s over five seeds, and was dropped. Above a utilization of 92%, background copies now fall to 20 records a second, and the others to 100.
+At a2daffaf, seeds 1 to 5 have outages of 51, 42, 27, 57 and 35 s. That build also has other changes of the recovery.
+
+After a healed partition, a real run had saturated machines too. Simulated with 1,000 peers, the copies were only 1.9 of the 46 datagrams a second in that minute, and pings, reads and membership the rest.
 
 ## Two bugs that the change exposed
 

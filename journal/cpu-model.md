@@ -71,5 +71,6 @@ The preload through the network took three minutes for 400 peers, and each disk 
 ## The utilization signal
 
 A peer takes the elapsed time minus the idle time of its cores. That includes other processes, the kernel and [stolen time](runner-measurements.md#the-processor), and is the busy share of the tables above.
+Beside another process that used 50% of its only core, an idle event loop read 49% to 50%.
 It had three gaps: it existed only on Linux, it missed one saturated thread among idle cores or under a container's quota, and its samples of 4 s jumped.
 It is now a 5 s average, and at least the busy share of the peer's own event loop. The code for macOS and Windows compiles, but has not run.

@@ -95,6 +95,7 @@ p99 was 1,450 ms when calm and 2,610 ms from the supervisor's outage on. It was 
 
 1. **Uneven machines.** The median machine has half of its core left when calm, but the busiest tenth has 14%, and 3% in the storm. Nine in ten of the slowest lookups then need a retry.
    We infer that their leader or entries are on such a machine, but the trace does not name them. Work has to move away from busy machines: leading rounds first, then supplying copies.
+   [That inference was wrong](copies-behind-lookups.md): the tail came from handoffs.
 2. **The hold.** A typical lookup takes 3.3 times the limit, and an idle simulated ring 1.3 times. Most of the difference is the wait that lets reads share a round, and the hop to the common leader.
    It buys the datagrams that prevent the collapse, so twice the limit is out of reach on these machines until a read needs fewer datagrams by some other means.
 3. **Logins** are 42% of the slowest calm lookups, and about 1% of all.
