@@ -53,6 +53,8 @@ type health struct {
 	probedAt, checkedAt time.Duration
 	// slowAt is when the peer last turned out to be alive after an overdue probe.
 	slowAt time.Duration
+	// lateAt is when the peer last answered a probe after OverdueDelay.
+	lateAt time.Duration
 	// syncDelay is that of the peer's latest SlowDisk, which arrived at syncDelayAt.
 	syncDelay, syncDelayAt time.Duration
 	// The peer has been watched without a gap from watchedSince to watchedAt.
@@ -154,6 +156,9 @@ func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
 		switch {
 		case err == nil:
 			d.repliedAt = now
+			if now-peer.probedAt > o.OverdueDelay {
+				peer.lateAt = now
+			}
 			d.finishProbe(peer, false)
 		case peer.isSuspect() || errors.Is(err, rpc.ErrOverloaded):
 			d.finishProbe(peer, peer.isSuspect())

@@ -109,7 +109,7 @@ func (w *Watcher) HandleClientNotice(missing ring.Slots) {
 func (w *Watcher) isQuorumLoss(missing ring.Slots) bool {
 	o := w.detector.options
 	isLoaded := overload.ExtendTimeout(o.Transport, 0, overload.Fallback) > o.OverdueDelay
-	return (missing&w.config.AllSlots()).Count() > w.config.FaultLimit() && !isLoaded
+	return (missing&w.config.AllSlots()).Count() > w.config.FaultLimit() && !isLoaded && !w.isNetworkSlow()
 }
 
 // HandleOverdue widens the probing, so that simultaneous failures fit in one report. The caller runs
@@ -145,8 +145,19 @@ func (w *Watcher) IsSearching() bool {
 	return env.IsRecent(w.searchStartedAt, w.detector.options.Env.Now(), w.getSearchDuration()) && w.listOverdue() != 0
 }
 
+// isNetworkSlow reports whether more members have recently answered late than colluders normally explain. An overdue
+// probe is then no sign of a failure, and a search for further ones would only add to the load.
+func (w *Watcher) isNetworkSlow() bool {
+	o := w.detector.options
+	late := w.detector.filterSlots(w.config, func(peer *health) bool { return env.IsRecent(peer.lateAt, o.Env.Now(), 3*o.Heartbeat) })
+	return late.Count() > max((w.config.FaultLimit()+1)/2, correlatedFailureSize)
+}
+
 // listOverdue returns the members whose probe takes longer than usual.
 func (w *Watcher) listOverdue() ring.Slots {
+	if w.isNetworkSlow() {
+		return 0
+	}
 	return w.detector.filterSlots(w.config, func(peer *health) bool { return peer.isOverdue })
 }
 
@@ -167,7 +178,7 @@ func (w *Watcher) getSearchDuration() time.Duration {
 }
 
 func (w *Watcher) listNoticed() ring.Slots {
-	if o := w.detector.options; env.IsRecent(w.noticedAt, o.Env.Now(), o.ProbeTimeout) {
+	if o := w.detector.options; env.IsRecent(w.noticedAt, o.Env.Now(), o.ProbeTimeout) && !w.isNetworkSlow() {
 		return w.noticed
 	}
 	return 0
