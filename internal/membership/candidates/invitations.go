@@ -84,7 +84,7 @@ func (i *Invitations) Invite(index uint16, defersCopy bool) {
 	switch {
 	case state.hasAnswered && state.defersCopy != defersCopy:
 		interval = o.Timing.Debounce
-	case state.hasAnswered && !o.IsBusy():
+	case state.hasAnswered && (defersCopy || !o.IsBusy()):
 		// A learner reports its copy by itself, so this only renews it.
 		interval = o.Timing.Batch * 2 / 3
 	}
@@ -94,7 +94,7 @@ func (i *Invitations) Invite(index uint16, defersCopy bool) {
 	state.isPending, state.defersCopy = true, defersCopy
 	o.ScheduleTick(o.Timing.Overdue + o.Timing.Debounce)
 	request := &message.Invitation{Tag: o.Tag, DefersCopy: defersCopy}
-	options := rpc.CallOptions{Timeout: i.extendTimeout(o.Timing.Probe)}
+	options := rpc.CallOptions{Timeout: i.extendTimeout(o.Timing.Probe), Once: state.hasFailed, PostponesRetry: rpc.LimitAttempts(ring.MaxRelays)}
 	rpc.Call(o.Transport, i.list.Candidates[index], request, options, func(status *message.LearnerStatus, err error) {
 		state.isPending = false
 		if errors.Is(err, rpc.ErrOverloaded) {

@@ -137,7 +137,7 @@ func (t *Tracker) pingRelays(relays []ring.Member, onPong func()) (answering []r
 		}
 		link := o.Transport.GetLink(relay.ID)
 		if isDue || !env.IsRecent(link.LastSent, o.Env.Now(), o.Timing.Heartbeat) {
-			options := rpc.CallOptions{Timeout: o.Timing.Probe, IsAddressFixed: true}
+			options := rpc.CallOptions{Timeout: o.Timing.Probe, IsAddressFixed: true, Once: link.FailureCount > 0, PostponesRetry: rpc.LimitAttempts(3)}
 			o.Transport.Call(relay.ToContact(), &message.Ping{}, options, func(message.Message, error) { onPong() })
 		}
 		if link.FailureCount == 0 && env.IsRecent(link.LastReceived, o.Env.Now(), 2*o.Timing.Heartbeat) {

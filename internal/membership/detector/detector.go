@@ -170,11 +170,7 @@ func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
 		}
 	}
 	// Only a new suspicion is worth retransmissions, and one attempt for each relay.
-	retryCount := 0
-	options := rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect(), PostponesRetry: func() bool {
-		retryCount++
-		return retryCount >= ring.MaxRelays
-	}}
+	options := rpc.CallOptions{Timeout: timeout, Once: peer.isSuspect(), PostponesRetry: rpc.LimitAttempts(ring.MaxRelays)}
 	cancelCall := o.Transport.Call(contact, &message.Ping{}, options, handleResult)
 	if attempt == 0 && timeout > o.ProbeTimeout {
 		// The first attempt ends early if the load falls.

@@ -80,6 +80,8 @@ func (c *Channel) computeBatchDelay(claim ring.Claim, role message.Hop) time.Dur
 	case role == message.HopDistributor:
 		// The batches of two collectors are nearly equal, so a distributor does not wait for the second.
 		return 0
+	case claim.Kind == ring.ClaimReport && o.Host.SuspectsPartition():
+		return overload.ExtendTimeout(o.Transport, 8*o.ReportDelay, overload.Reply)
 	case claim.Kind == ring.ClaimReport:
 		return overload.ExtendTimeout(o.Transport, o.ReportDelay, overload.Reply)
 	case claim.Kind == ring.ClaimReady:

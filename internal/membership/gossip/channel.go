@@ -36,6 +36,8 @@ type Host interface {
 	// SummarizeReports returns a value that changes when the reports in the pool allow a new conclusion.
 	// It is zero while they allow none.
 	SummarizeReports() uint64
+	// SuspectsPartition reports whether reports can probably lead to no successor at present.
+	SuspectsPartition() bool
 	// PullFrom asks the member in slot for the statements of kind.
 	PullFrom(slot int, kind ring.ClaimKind)
 }

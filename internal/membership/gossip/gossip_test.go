@@ -188,3 +188,5 @@ func TestOneSignerCannotKeepTheGroupForwarding(t *testing.T) {
 	}
 	require.Equal(t, g.config.Size(), g.messageCount, "only the signer's own messages")
 }
+
+func (*member) SuspectsPartition() bool { return false }

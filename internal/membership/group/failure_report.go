@@ -58,7 +58,7 @@ func (m *membership) publishReport() {
 		return
 	}
 	interval := m.timing.Tick / 2
-	if previous.Report.Suspects&^report.Suspects != 0 {
+	if previous.Report.Suspects&^report.Suspects != 0 || m.SuspectsPartition() {
 		interval = 2 * m.timing.Tick
 	}
 	m.reportBucket.Charge(now, overload.ExtendTimeout(m.transport, interval, overload.Fallback))

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/gossip"
@@ -83,6 +84,11 @@ func (m *membership) LacksSupport(own *ring.Statement) bool {
 	default:
 		return m.mayVote() && own.Round == m.agreement.GetState().Round
 	}
+}
+
+// SuspectsPartition implements gossip.Host. It includes the time in which the members withdraw their reports.
+func (m *membership) SuspectsPartition() bool {
+	return m.ordered == nil && env.IsRecent(m.partitionSeenAt, m.env.Now(), m.timing.Heartbeat)
 }
 
 // PullFrom implements gossip.Host. A member that is late in an agreement also asks for the later votes.

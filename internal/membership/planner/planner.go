@@ -20,6 +20,8 @@ const maxResizeRound = 2
 
 // Planner is the evidence of one member at one time. It implements agreement.Values.
 type Planner struct {
+	// WasPartitioned is set if the member has recently lacked a quorum for over a heartbeat.
+	WasPartitioned bool
 	Reports
 	Network *ring.Network
 	// Predecessors are those of Config, if the member knows them.
@@ -62,9 +64,9 @@ func (p *Planner) BuildProposal() *message.Proposal {
 		return &message.Proposal{Transition: transition, OpenSignature: p.OpenSignature}
 	}
 	proposal := p.BuildMemberProposal()
-	if proposal.Vacant.Count() > p.Config.FaultLimit() && !p.hasKeptMembers() {
+	if (p.WasPartitioned || proposal.Vacant.Count() > p.Config.FaultLimit()) && !p.hasKeptMembers() {
 		// A quorum is in this round, so the reports probably date from a partition that has healed.
-		// One epoch without evictions discards them.
+		// One epoch without evictions discards them, and no group copies its range while all others do.
 		proposal.Vacant = 0
 	}
 	return proposal
