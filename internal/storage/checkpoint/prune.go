@@ -20,8 +20,8 @@ const (
 	// the filters of all members cost less than the transfer of such records to all members.
 	sampleSize      = 3
 	minRareKeyCount = 4
-	// earlySampleFactor raises that count for the first earlySampleCount samples, because most slow handoffs end before the next.
-	earlySampleFactor, earlySampleCount = 8, 2
+	// firstSampleFactor raises that count for the first sample, because most slow handoffs end before the next.
+	firstSampleFactor = 8
 	// maxSampleInterval limits the backoff between two samples.
 	maxSampleInterval = 16 * callTimeout
 )
@@ -63,8 +63,8 @@ func (p *pruner) scheduleSample(sampleCount int) {
 		}
 		p.scheduleSample(sampleCount + 1)
 		threshold := minRareKeyCount
-		if sampleCount < earlySampleCount {
-			threshold *= earlySampleFactor
+		if sampleCount == 0 {
+			threshold *= firstSampleFactor
 		}
 		if p.signer.updateFrozenState() {
 			p.takeSample(threshold)
