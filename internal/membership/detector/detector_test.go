@@ -197,3 +197,29 @@ func TestProbeThatStartsAtAPeakOfTheLoadEndsAfterIt(t *testing.T) {
 	m.loadDelay = 200 * time.Millisecond
 	require.Equal(t, ring.Slots(1), m.collectSuspects(probeTimeout))
 }
+
+func TestReturnOfOneSuspectEndsTheSuspicionsOfAPartition(t *testing.T) {
+	const otherSide = ring.Slots(1<<30 - 1)
+	m := startMember(t)
+	m.setReplyDelay(otherSide, noReply)
+	m.watcher.HandleNotice(40, otherSide)
+	require.Equal(t, otherSide, m.collectSuspects(3*probeTimeout))
+
+	m.setReplyDelay(otherSide, 0)
+	m.sending = 1
+	m.RunFor(time.Second)
+	require.Zero(t, m.detector.ListSuspects(m.config))
+}
+
+func TestNoticesCauseNoProbesWhileMostMembersAnswerLate(t *testing.T) {
+	m := startMember(t)
+	m.setReplyDelay(m.config.AllSlots(), probeTimeout/2)
+	m.watcher.HandleNotice(1, m.config.AllSlots())
+	m.RunFor(2 * probeTimeout)
+	pingCount := m.pingCount
+	for sender := range 4 {
+		m.watcher.HandleNotice(2+sender, m.config.AllSlots())
+		m.RunFor(2 * probeTimeout)
+	}
+	require.Equal(t, pingCount, m.pingCount)
+}

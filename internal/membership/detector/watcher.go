@@ -33,6 +33,9 @@ type Watcher struct {
 
 	// accused and noticed are the members that reports and notices claim to have failed.
 	accused, noticed ring.Slots
+	// suspects is the result of the latest ProbeMembers, which last found one of many to have returned at returnedAt.
+	suspects   ring.Slots
+	returnedAt time.Duration
 	// replyRequired are the members that RequireReplies has ever named.
 	replyRequired ring.Slots
 	// massNoticeSenders are the members whose notice has once caused probes beyond the budget.
@@ -64,10 +67,23 @@ func (w *Watcher) ProbeMembers(accused, confirmed ring.Slots) (nextDelay time.Du
 			nextDelay = min(nextDelay, remaining)
 		}
 	}
+	w.probeAfterReturn()
 	w.accused = accused | confirmed
 	w.probeUnchecked(confirmed, ring.MaxGroupSize, o.Heartbeat)
 	w.probeClaims()
 	return nextDelay
+}
+
+// probeAfterReturn probes all suspects once one of many has returned. The end of a partition then takes one report to withdraw.
+func (w *Watcher) probeAfterReturn() {
+	o, previous := w.detector.options, w.suspects
+	w.suspects = w.detector.ListSuspects(w.config)
+	hasReturned := previous&^w.suspects != 0 && 3*previous.Count() > w.config.FaultLimit()
+	if hasReturned && !w.isNetworkSlow() && env.TryStartInterval(o.Env, &w.returnedAt, o.ProbeTimeout) {
+		for slot := range w.suspects.All() {
+			w.detector.Probe(w.config.Contact(slot))
+		}
+	}
 }
 
 // RequireReplies probes the members in slots, which may receive nothing although they send. Only a reply ends their suspicion.

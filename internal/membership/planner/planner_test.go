@@ -110,6 +110,14 @@ func TestReportsOfAPartitionEvictOnlyAfterAnEpochThatKeptAllMembers(t *testing.T
 	require.Equal(t, p.Suspects, p.BuildProposal().Vacant)
 }
 
+func TestFirstEpochAfterAPartitionEvictsNobody(t *testing.T) {
+	p := buildPlanner()
+	p.failLastMembers(2)
+	require.Equal(t, p.Suspects, p.BuildProposal().Vacant)
+	p.WasPartitioned = true
+	require.Zero(t, p.BuildProposal().Vacant)
+}
+
 func TestJustificationOfAProposal(t *testing.T) {
 	failed := buildSlots(11, 16)
 	for name, test := range map[string]struct {
