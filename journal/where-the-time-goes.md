@@ -100,3 +100,7 @@ p99 was 1,450 ms when calm and 2,610 ms from the supervisor's outage on. It was 
    It buys the datagrams that prevent the collapse, so twice the limit is out of reach on these machines until a read needs fewer datagrams by some other means.
 3. **Logins** are 42% of the slowest calm lookups, and about 1% of all.
 4. **The preload** still takes three times its limit. It decides the cost of a run, and not its result.
+
+## After hedged reads and background copies
+
+The question for the third run: does the tail that [fell with 2,000 peers](ladder.md) also fall in a ring of 256 groups, where most lookups need a route, and does the load still rise after the first 270 s of the storm?
