@@ -80,6 +80,7 @@ and 451 / 596 once other work on those cores made the groups pool (one run each)
 
 - A colluding leader that stays within the allowance can add about 400 ms to each read of its group (computed), until the race ends the read. The emulated ones add 80 ms. Three colluders can displace six honest leaders.
 - At 100 reads a second, a group with seven colluding monitors is at the capacity of its honest uplinks. It collapsed to a p99 of 4 s with two earlier builds, and had 0.9 s with the last.
-- In one storm of four, a group with about ten colluders and a bare quorum stayed at 7 s for two minutes.
+- **A storm still exceeds 2 s once the median core is about 70% busy.** With 500 simulated peers, 8% crashed in 20 s and 8% more in 200 s. At a2daffaf, the worst minute of four seeds had a p99 of 960 and 1,060 ms at 64% and 54%,
+  and of 3,460 and 3,500 ms at 71% and 73%. Reads then rose from 7 to 10 datagrams per peer-second, so races and takeovers add to that load. With an earlier build, a group with about ten colluders and a bare quorum stayed at 7 s for two minutes.
 - An idle read has no hold to hide a failed supplier, and its tail has mostly two or three colluders among its four entries.
 - The product code did not shrink: it has 8 lines more. The entries' own rounds after a timeout overlap with the race, and are the next mechanism to try deleting.
