@@ -89,7 +89,7 @@ func (m *membership) scheduleEpoch() {
 	// Members become due at nearly the same time, or else the first round would time out.
 	switch remaining := m.pendingSince + timeout - now; {
 	case m.dueSince != 0:
-	case !hasTransition && m.awaitsReturn():
+	case !hasTransition && (m.awaitsReturn() || m.followsPartition(proposal)):
 		m.scheduleTick(m.timing.Overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
 		m.scheduleTick(m.timing.Debounce)
@@ -111,6 +111,13 @@ func (m *membership) followsSlowHandoff() bool {
 	}
 	excessDuration := m.firstPlannedAt - m.createdAt - timing.RoundTimeout
 	return m.env.Now()-m.firstPlannedAt < min(4*excessDuration, m.timing.Retention)
+}
+
+// followsPartition reports whether a partition has just ended, and the group can wait until its reports are withdrawn.
+// The epochs of all groups would otherwise add to the load of that time.
+func (m *membership) followsPartition(proposal *message.Proposal) bool {
+	hasSlack := !m.getReports().HasManySuspects() || m.areVacanciesStale(proposal)
+	return m.stallDetector.WasPartitioned(m.env.Now()) && !m.stallDetector.IsIsolated() && hasSlack && !m.config.IsListExhausted()
 }
 
 // expectsVacancies reports whether the probes or reports of more failures are on their way. It does so
