@@ -1,8 +1,9 @@
 // Package secret encrypts values, which are public in a Pollen network. A [Secret] encrypts for all who hold it, such as a user's
 // devices or contacts, and [Seal] for the holder of one [PublicKey], such as the owner of an inbox. Neither has forward secrecy.
 //
-// [Secret.Derive] is HMAC-SHA-256 of the purpose. Encrypt is AES-256-GCM under Derive("cipher"), after a random nonce of 12 bytes.
-// Seal is HPKE (RFC 9180) with X25519, HKDF-SHA-256 and AES-256-GCM, for the key pair that DeriveKeyPair gives for Derive("seal").
+// Each key is the HMAC-SHA-256 of a label under the Secret. That of [Secret.Derive] is "derive/" and the purpose. Encrypt is AES-256-GCM
+// under the key of "cipher", after a random nonce of 12 bytes. Seal is HPKE (RFC 9180) with X25519, HKDF-SHA-256, AES-256-GCM and the
+// sender's id as info, for the key pair that DeriveKeyPair gives for the key of "seal".
 package secret
 
 import (
@@ -15,6 +16,8 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
+	"log/slog"
 
 	"pollen.example/pollen"
 )
@@ -24,6 +27,9 @@ const (
 	EncryptOverhead = 28
 	SealOverhead    = 48
 )
+
+// redacted stands for a Secret in output.
+const redacted = "secret"
 
 // Secret is a symmetric key.
 type Secret [32]byte
@@ -38,14 +44,13 @@ func Generate() (s Secret) {
 }
 
 // Derive returns an independent Secret for purpose, which reveals nothing about s. It can be the seed of a [pollen.Key].
-func (s Secret) Derive(purpose string) Secret {
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write([]byte(purpose))
-	return Secret(mac.Sum(nil))
-}
+func (s Secret) Derive(purpose string) Secret { return s.deriveKey("derive/" + purpose) }
 
-// String omits the key, so that a Secret is safe to log.
-func (Secret) String() string { return "secret" }
+// Format omits the key for every verb. JSON has the key, and fmt does not call Format for an unexported field.
+func (Secret) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, redacted) }
+
+// LogValue omits the key for every handler of log/slog.
+func (Secret) LogValue() slog.Value { return slog.StringValue(redacted) }
 
 // Encrypt returns the authenticated ciphertext of plaintext.
 func (s Secret) Encrypt(plaintext []byte) []byte { return s.newCipher().Seal(nil, nil, plaintext, nil) }
@@ -93,15 +98,21 @@ func (s Secret) Open(entry pollen.Entry) ([]byte, error) {
 	return plaintext, wrapInvalid("open entry "+entry.ID.String(), err)
 }
 
+func (s Secret) deriveKey(label string) [32]byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte(label))
+	return [32]byte(mac.Sum(nil))
+}
+
 func (s Secret) newCipher() cipher.AEAD {
-	key := s.Derive("cipher")
+	key := s.deriveKey("cipher")
 	block, _ := aes.NewCipher(key[:])              // It fails only for another key size.
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // It fails only for another cipher.
 	return aead
 }
 
 func (s Secret) derivePrivateKey() hpke.PrivateKey {
-	seed := s.Derive("seal")
+	seed := s.deriveKey("seal")
 	key, _ := hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(seed[:]) // Every seed gives an X25519 key.
 	return key
 }

@@ -1,7 +1,13 @@
 package secret_test
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hpke"
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +31,33 @@ func TestOnlyTheSameSecretDecryptsAnUnalteredValue(t *testing.T) {
 		_, err = key.Decrypt(ciphertext[:size])
 		require.ErrorIs(t, err, pollen.ErrInvalid)
 	}
-	require.Equal(t, "secret", fmt.Sprint(key))
+}
+
+// An application may give a derived Secret to its contacts, whatever the purpose is called.
+func TestDerivedSecretIsNoKeyOfItsParent(t *testing.T) {
+	parent := secret.Generate()
+	for _, purpose := range []string{"cipher", "seal"} {
+		derived := parent.Derive(purpose)
+		block, err := aes.NewCipher(derived[:])
+		require.NoError(t, err)
+		aead, err := cipher.NewGCMWithRandomNonce(block)
+		require.NoError(t, err)
+		_, err = aead.Open(nil, nil, parent.Encrypt([]byte("hello")), nil)
+		require.Error(t, err, purpose)
+		privateKey, err := hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(derived[:])
+		require.NoError(t, err)
+		require.NotEqual(t, []byte(parent.PublicKey()), privateKey.PublicKey().Bytes(), purpose)
+	}
+}
+
+func TestOutputOmitsTheKey(t *testing.T) {
+	key := secret.Generate()
+	for _, format := range []string{"%v", "%#v", "%s", "%x", "%d"} {
+		require.Equal(t, "secret", fmt.Sprintf(format, key), format)
+	}
+	var output strings.Builder
+	slog.New(slog.NewJSONHandler(&output, nil)).Info("started", "key", key)
+	require.Contains(t, output.String(), `"key":"secret"`)
 }
 
 func TestJSONValuesRoundTrip(t *testing.T) {
