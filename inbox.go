@@ -104,7 +104,7 @@ func (c *Client) IssueTicket(key *Key, name, label string) Ticket {
 }
 
 // CreateInbox saves the inbox name of key, to which anyone can append. An existing inbox keeps its entries and gets the
-// limits, of which there may be one. Inboxes and records do not share their names.
+// limits, of which there may be one, unless those could not list its entries: that gives ErrQuota. Inboxes and records do not share their names.
 func (c *Client) CreateInbox(ctx context.Context, key *Key, name string, limits ...InboxLimits) error {
 	converted, err := cmp.Or(limits...).toInternal()
 	if err != nil {
@@ -179,7 +179,8 @@ func (c *Client) ReceiveEntries(ctx context.Context, key *Key, name string, hand
 }
 
 // DiscardOverflow removes, unread, entries of the senders whose flood makes the listings of the inbox name of key incomplete:
-// of the strangers, or of the holders of a ticket. It keeps all other entries, and is safe to repeat.
+// of all strangers, honest ones too, or of all holders of a ticket. That includes entries that were saved before or during the
+// call. It keeps all other entries, and is safe to repeat.
 func (c *Client) DiscardOverflow(ctx context.Context, key *Key, name string) error {
 	return c.changeInbox(ctx, "discard overflow of", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
 		return inboxes.DiscardOverflow((*identity.Key)(key), name, timeout, onDone)

@@ -54,22 +54,34 @@ test("appends, lists, watches and acknowledges entries", async () => {
   assert.deepEqual(await writer.listEntries(address), []);
 });
 
-test("receives the entries of an incomplete listing, and keeps one whose handler throws", async () => {
-  const address = `${reader.owner}/flooded`;
-  await assert.rejects(reader.createInbox("flooded", { workBits: NaN }), { code: "invalid" });
-  await reader.createInbox("flooded", { strangerCapacity: 1000, workBits: -1 });
+test("refuses limits under which an inbox could not be listed", async () => {
+  const address = `${reader.owner}/large`;
+  await assert.rejects(reader.createInbox("large", { workBits: NaN }), { code: "invalid" });
+  await reader.createInbox("large", { strangerCapacity: 1000, workBits: -1 });
   for (let round = 0; round < 65; round++) {
     await Promise.all(Array.from({ length: 8 }, () => writer.appendEntry(address, "")));
   }
-  const id = await writer.appendEntry(address, "contact", { ticket: await reader.issueTicket("flooded", "contact") });
-  await reader.createInbox("flooded", { strangerCapacity: 1 });
-  const failure = await reader.listEntries(address).catch((error) => error);
+  await assert.rejects(reader.createInbox("large", { strangerCapacity: 1 }), { code: "quota" });
+  await reader.discardOverflow("large");
+  assert.equal((await reader.listEntries(address)).length, 520);
+});
+
+test("receives the entries of an incomplete listing, and keeps one whose handler throws", async (t) => {
+  const entries = ["handled", "kept"].map((id) => ({ id, sender: writer.owner, value: btoa(id) }));
+  /** @type {string[]} */
+  const deletions = [];
+  const client = await connectToFakePeer(t, ({ method, url }, response) => {
+    if (method === "GET") return response.writeHead(503).end(JSON.stringify({ code: "unavailable", entries }));
+    deletions.push(`${method} ${url?.replace(/[?&]timeout=\w+/, "")}`);
+    response.end("{}");
+  });
+  const failure = await client.listEntries("self/flooded").catch((error) => error);
   assert.equal(failure.code, "unavailable");
-  assert.ok(failure.entries.some((/** @type {{value: Buffer}} */ { value }) => String(value) === "contact"));
-  const receiving = reader.receiveEntries("flooded", (entry) => assert.notEqual(entry.id, id));
+  assert.deepEqual(failure.entries[1], { id: "kept", sender: writer.owner, value: Buffer.from("kept") });
+  const receiving = client.receiveEntries("flooded", (entry) => assert.notEqual(entry.id, "kept"));
   await assert.rejects(receiving, { code: "unavailable" });
-  await reader.discardOverflow("flooded");
-  assert.deepEqual(await reader.listEntries(address), [{ id, sender: writer.owner, value: Buffer.from("contact") }]);
+  await client.discardOverflow("flooded");
+  assert.deepEqual(deletions, ["DELETE /v1/inboxes/self/flooded?entry=handled", "DELETE /v1/inbox-overflow/self/flooded"]);
 });
 
 test("writes in an account until the device is revoked", async () => {

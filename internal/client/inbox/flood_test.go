@@ -257,3 +257,17 @@ func TestConcurrentRotationDoesNotUndoNewLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestLowerCapacityMakesNoListingIncomplete(t *testing.T) {
+	slowtest.Skip(t)
+	limits := testLimits
+	limits.StrangerCapacity = 1024
+	f := startFixture(t, 4, limits)
+	ids := f.storeEntries(f.members, f.signEntries(nil, 3, 0, 600))
+	err := f.create(testLimits)
+	require.ElementsMatch(t, ids, f.listIDs())
+	require.ErrorIs(t, err, lookup.ErrQuota)
+	f.acknowledge(ids[:88]...)
+	require.NoError(t, f.create(testLimits))
+	require.ElementsMatch(t, ids[88:], f.listIDs())
+}

@@ -283,17 +283,19 @@ func TestSenderWithAnOutdatedControlRecordAppendsOnce(t *testing.T) {
 
 // The owner may have listed the first attempt before the last rotation.
 func TestAppendWhoseGenerationIsRetiredSendsNoSecondID(t *testing.T) {
-	f := startFixture(t, 4, testLimits)
-	sender := f.addClient()
-	f.appendEntries(sender, 1)
-	f.rotate(record.OpenGenerationCount + 1)
-	sentKeys := map[keyspace.Key]bool{}
-	options := inbox.Append{Owner: f.Owner.ID(), Name: inboxName, Sender: senderKey}
-	options.OnAttempt = func(entry *record.Record) { sentKeys[entry.Key()] = true }
-	err := static.Await(f.Cluster, func(onDone func(error)) { sender.Append(options, func(_ record.ItemID, err error) { onDone(err) }) })
-	require.Len(t, sentKeys, 1)
-	require.ErrorIs(t, err, lookup.ErrOutcomeUnknown)
-	f.appendEntries(sender, 1)
+	for _, rotationCount := range []int{record.OpenGenerationCount + 1, record.OpenGenerationCount + 2} {
+		f := startFixture(t, 4, testLimits)
+		sender := f.addClient()
+		ids := f.appendEntries(sender, 1)
+		f.rotate(rotationCount)
+		sentKeys := map[keyspace.Key]bool{}
+		options := inbox.Append{Owner: f.Owner.ID(), Name: inboxName, Sender: senderKey}
+		options.OnAttempt = func(entry *record.Record) { sentKeys[entry.Key()] = true }
+		err := static.Await(f.Cluster, func(onDone func(error)) { sender.Append(options, func(_ record.ItemID, err error) { onDone(err) }) })
+		require.Len(t, sentKeys, 1)
+		require.ErrorIs(t, err, lookup.ErrOutcomeUnknown)
+		require.ElementsMatch(t, append(ids, f.appendEntries(sender, 1)...), f.listIDs())
+	}
 }
 
 // runWithColluders has 21 of 64 members, the fastest, hold the records that chooseRecords returns. 21 honest ones have

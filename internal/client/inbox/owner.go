@@ -69,10 +69,20 @@ func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
 			onDone(err)
 		case listing.GetControl().Record.DecodeInboxControl().InboxLimits == limits:
 			o.write(listing.GetControl().Record, nil, onDone)
+		case o.isOverfull(listing, limits):
+			onDone(fmt.Errorf("%w: the inbox has too many entries to be listed with capacities of %d for strangers and %d for a ticket: acknowledge some first",
+				lookup.ErrQuota, limits.StrangerCapacity, limits.TicketCapacity))
 		default:
 			o.rotate(listing.GetControl().Record, limits, repeat)
 		}
 	})
+}
+
+// isOverfull reports whether members would omit entries of listing under limits, which no rotation could then change back.
+func (o ownerOperation) isOverfull(listing *quorum.Listing, limits record.InboxLimits) bool {
+	control := o.signControl(getGeneration(listing.GetControl().Record), limits, true)
+	listed := record.TruncateItems(listing.ListItems(), func() *record.Record { return control })
+	return slices.ContainsFunc(listed, record.Item.IsOverflowMarker)
 }
 
 // DiscardOverflow removes entries of the strangers, or of a ticket, until they no longer exceed what members list.

@@ -8,6 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyfile"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/wire"
+	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/pollentest"
 )
@@ -54,18 +60,29 @@ func (a *apiTest) testInboxes(t *testing.T) {
 	require.JSONEq(t, `{"entries": []}`, a.expect(t, 200, list).body)
 }
 
-// The entries exceed the lowered capacity as those of a merged flood would.
+// storeFlood gives the only peer floodSize entries for its new inbox name, as a handoff that merges a flood does.
+func (a *apiTest) storeFlood(t *testing.T, name string, floodSize uint64) {
+	status := decodeJSON[struct{ Owner pollen.Owner }](t, a.expect(t, 200, call{operation: "getStatus", target: "/v1/status"}).body)
+	host, owner, sender := (*daemon.Daemon)(a.network.Peers[0].Client), identity.ID(status.Owner), keyfile.Generate()
+	for nonce := range floodSize {
+		envelope := record.SignEnvelope(host.Network().ID, record.DeriveInboxKey(owner, name), sender, nil, nonce, nil)
+		draft := record.Record{Kind: record.KindEntry, Owner: owner, Name: name, Value: wire.Encode(envelope)}
+		draft.Sequence = record.BuildInboxSequence(1+record.OpenGenerationCount, record.StateAppended)
+		entry, err := record.Sign(draft, host.Network().ID, sender)
+		require.NoError(t, err)
+		host.Do(func(n *node.Node) { _, err = n.GetStore().Put(entry) })
+		require.NoError(t, err)
+	}
+}
+
 func TestOverfullInboxIsUnavailableWithSomeEntries(t *testing.T) {
 	slowtest.Skip(t)
 	const path, floodSize = "/v1/inboxes/self/flooded", 520
 	a := newAPITest(t, pollentest.Options{PeerCount: 1})
-	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1000, "work_bits": -1}`})
-	for range floodSize {
-		a.expect(t, 200, call{operation: "appendEntry", target: path})
-	}
+	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1}`})
+	a.storeFlood(t, "flooded", floodSize)
 	ticket := decodeJSON[map[string]string](t, a.expect(t, 200, call{operation: "issueTicket", target: "/v1/inbox-tickets/self/flooded?label=bob"}).body)
 	id := decodeJSON[pollen.Entry](t, a.expect(t, 200, call{operation: "appendEntry", target: path + "?ticket=" + ticket["ticket"]}).body).ID
-	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1}`})
 
 	list := call{operation: "listEntries", target: path}
 	require.Contains(t, a.expect(t, 503, list).body, id.String())
