@@ -22,7 +22,7 @@ type writeOptions struct {
 	preconditions []func(current *Record) error
 	account       *Owner
 
-	failsIfExpired, failsIfNewer, isIdempotent bool
+	failsIfExpired, failsIfNewer, isIdempotent, requiresAbsence bool
 	// mayExist is set for the blobs of a large value.
 	mayExist bool
 }
@@ -56,12 +56,16 @@ func IfVersion(hash Hash) WriteOption {
 
 // IfAbsent is [IfVersion] for a name without a value: one that was never written, or is deleted or expired.
 func IfAbsent() WriteOption {
-	return WithPrecondition(func(current *Record) error {
-		if current != nil {
-			return fmt.Errorf("the current version is %s, expected no value", current.Hash())
-		}
-		return nil
-	})
+	return func(o *writeOptions) {
+		o.preconditions, o.requiresAbsence = append(o.preconditions, checkAbsence), true
+	}
+}
+
+func checkAbsence(current *Record) error {
+	if current != nil {
+		return fmt.Errorf("the current version is %s, expected no value", current.Hash())
+	}
+	return nil
 }
 
 // WithPrecondition is the general form of [IfVersion]. check gets the version that the write would replace, or nil
@@ -110,7 +114,7 @@ func applyOptions(options []WriteOption, kind Kind, isSigned bool) (chosen write
 
 // toInternal returns the fields of lookup.WriteOptions that o selects.
 func (o writeOptions) toInternal() lookup.WriteOptions {
-	converted := lookup.WriteOptions{Lifetime: o.lifetime, RequiresLive: o.failsIfExpired, MayExist: o.mayExist}
+	converted := lookup.WriteOptions{Lifetime: o.lifetime, RequiresLive: o.failsIfExpired, MayExist: o.mayExist, RequiresAbsence: o.requiresAbsence}
 	if o.preconditions != nil {
 		converted.Condition = o.checkPreconditions
 	}

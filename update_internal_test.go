@@ -41,3 +41,11 @@ func TestUpdateContinuesAfterAnUnknownOutcomeOnlyIfIdempotent(t *testing.T) {
 		require.Equal(t, test.expected, matched, "%v", test)
 	}
 }
+
+func TestOnlyIfAbsentForgoesAReservation(t *testing.T) {
+	for expected, option := range map[bool]WriteOption{true: IfAbsent(), false: IfVersion(Hash{})} {
+		chosen, err := applyOptions([]WriteOption{option}, KindValue, false)
+		require.NoError(t, err)
+		require.Equal(t, expected, chosen.toInternal().RequiresAbsence)
+	}
+}

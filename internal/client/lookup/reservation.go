@@ -42,7 +42,7 @@ func (w *keyWrite) failCondition(base *record.Record, err error) {
 	if isChanged {
 		series.count, series.lastAt, series.base = series.count+1, now, getVersion(base)
 	}
-	isDue := isChanged && series.count >= minLossCount && now-series.firstAt >= minLossDuration
+	isDue := isChanged && !w.last.options.RequiresAbsence && series.count >= minLossCount && now-series.firstAt >= minLossDuration
 	isReserving := isDue && w.signReservation(series)
 	if isReserving {
 		series.reservation = w.signed.Version()

@@ -99,3 +99,22 @@ func TestUnusedReservationDelaysOtherDevicesOnce(t *testing.T) {
 	require.InDelta(t, 4, measureUpdate().Seconds(), 1)
 	require.Less(t, measureUpdate(), time.Second)
 }
+
+// The name is a lock, whose holder renews it every second.
+func TestDeviceThatWaitsForAbsenceDelaysNoRenewal(t *testing.T) {
+	c := static.New(t)
+	proof := c.StartGroup("*", 1, c.AddMembers(4))
+	contender, holder := c.AddReader(proof), c.AddReader(proof)
+	ifAbsent := requireVersion(nil)
+	ifAbsent.RequiresAbsence = true
+	var base *record.Record
+	for range 5 {
+		startedAt := c.Now()
+		renewal := runPut(c, holder, record.Record{Name: "lock"}, requireVersion(base))
+		require.NoError(t, renewal.err)
+		require.Less(t, c.Now()-startedAt, time.Second)
+		base = renewal.attempts[0]
+		c.RunFor(time.Second)
+		require.Equal(t, errChanged, runPut(c, contender, record.Record{Name: "lock"}, ifAbsent).err)
+	}
+}

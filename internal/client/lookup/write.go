@@ -34,6 +34,8 @@ type WriteOptions struct {
 	// saved write comes between that version and the record. It may run several times. A blob ignores it, and a
 	// revocation tests it without that guarantee.
 	Condition func(current GetResult) error
+	// RequiresAbsence says that Condition fails for every value. A reservation would then only delay the writer of that value.
+	RequiresAbsence bool
 	// BlobKey, if set, is that of the blob whose address looks like that of the only record, a deletion. The write fails
 	// if there is such a blob and no such name.
 	BlobKey *keyspace.Key

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"pollen.example/pollen"
@@ -25,6 +26,9 @@ func parsePrecondition(r *http.Request) ([]pollen.WriteOption, error) {
 				return nil, newBadRequest("%s is %.200q, expected * or a hash in double quotes, as in ETag", name, value)
 			}
 		}
+	}
+	if len(required) == 0 && slices.Contains(excluded, "*") {
+		return []pollen.WriteOption{pollen.IfAbsent()}, nil
 	}
 	return []pollen.WriteOption{pollen.WithPrecondition(func(current *pollen.Record) error {
 		switch {
