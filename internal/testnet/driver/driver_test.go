@@ -133,6 +133,15 @@ func TestRunReportsAFaultyStore(t *testing.T) {
 	}
 }
 
+func TestBacklogOfTheDriverNeitherCausesNorHidesAnUnansweredLookup(t *testing.T) {
+	for lookupTimeoutShare, isUnanswered := range map[float64]bool{1: false, 1.5: true} {
+		backend := newFakeBackend(t)
+		backend.backlogDelay, backend.lookupTimeoutShare = 2*time.Second, lookupTimeoutShare
+		r, _ := runScenario(t, steadyScenario, backend)
+		assert.Equal(t, isUnanswered, r.Check.Unanswered > 0, "lookups take %v of their timeout", lookupTimeoutShare)
+	}
+}
+
 func TestRunChecksAnswersAfterASuspend(t *testing.T) {
 	backend := newFakeBackend(t)
 	backend.forgesWhenPaused = true

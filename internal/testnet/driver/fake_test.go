@@ -36,6 +36,9 @@ type fakeBackend struct {
 	alterLookup func(versions []Version, reply *Reply) bool
 	// forgesWhenPaused forges the answers of lookups that a pause interrupts.
 	forgesWhenPaused bool
+	// With a backlogDelay, a lookup takes lookupTimeoutShare of its timeout. Timers wait that delay for the driver, and replies twice.
+	backlogDelay       time.Duration
+	lookupTimeoutShare float64
 }
 
 func newFakeBackend(t *testing.T) *fakeBackend {
@@ -66,7 +69,7 @@ func (b *fakeBackend) StartAttack()       { b.callCounts["StartAttack"]++ }
 func (b *fakeBackend) WallTime() time.Time { return b.clock.WallTime() }
 
 func (b *fakeBackend) After(delay time.Duration, callback func()) env.Cancel {
-	return b.clock.After(delay, callback)
+	return b.clock.After(delay+b.backlogDelay, callback)
 }
 
 func (b *fakeBackend) Start(spec ProcessSpec) {
@@ -142,7 +145,12 @@ func (b *fakeBackend) Send(id ProcessID, request Request) {
 	default:
 		reply.Status = b.buildStatus(id)
 	}
-	b.After(fakeLatency, func() {
+	latency := fakeLatency
+	if b.backlogDelay > 0 && request.Action == ActionGet {
+		reply.SentAt = b.Now() + scaleDuration(request.Timeout, b.lookupTimeoutShare)
+		latency = reply.SentAt - b.Now() + b.backlogDelay
+	}
+	b.After(latency, func() {
 		if b.forgesWhenPaused && b.isPaused[id] && request.Action == ActionGet {
 			reply.Versions = []Version{{Sequence: 99}}
 		}

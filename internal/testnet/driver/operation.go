@@ -19,6 +19,8 @@ const (
 	clientTimeoutShare = 0.9
 	// One lookup in traceInterval is traced. It costs its client more, and is not shared with its other lookups of the key.
 	traceInterval = 16
+	// A timer that runs minBacklogDelay late shows that replies wait for the driver.
+	minBacklogDelay = 100 * time.Millisecond
 )
 
 // operation is one outstanding Request.
@@ -44,6 +46,7 @@ type operation struct {
 	phase            string
 	attempts         [][]Version
 	isClosed, isLate bool
+	deadline         time.Duration
 	cancelTimer      env.Cancel
 }
 
@@ -53,25 +56,37 @@ func (d *driver) registerOperation(o *operation) {
 	d.operations[o.id] = o
 }
 
-// sendRequest starts o. Whatever happens to the client, o ends by request.Timeout.
+// sendRequest starts o. The client gets its share of what is left of request.Timeout, and the whole margin for its reply even if o is overdue.
 func (d *driver) sendRequest(o *operation, request Request) {
 	d.registerOperation(o)
 	o.isWrite, o.drafts = len(request.Drafts) > 0, request.Drafts
 	o.isScored = o.isScored && d.phase == history.PhaseMeasure
 	o.client.operations = append(o.client.operations, o)
 	remaining := max(0, o.start+request.Timeout-d.backend.Now())
-	d.scheduleTimeout(o, remaining, request.Timeout)
-	request.ID, request.Timeout = o.id, max(time.Millisecond, scaleDuration(remaining, clientTimeoutShare))
+	clientTimeout := max(time.Millisecond, scaleDuration(remaining, clientTimeoutShare))
+	replyMargin := request.Timeout - scaleDuration(request.Timeout, clientTimeoutShare)
+	d.scheduleTimeout(o, clientTimeout+replyMargin, request.Timeout)
+	request.ID, request.Timeout = o.id, clientTimeout
 	d.backend.Send(o.client.spec.ID, request)
 }
 
 // scheduleTimeout closes o after delay. If the machine is paused meanwhile, o gets its full timeout again.
 func (d *driver) scheduleTimeout(o *operation, delay, timeout time.Duration) {
+	o.deadline = d.backend.Now() + delay
+	d.scheduleClosing(o, delay, timeout)
+}
+
+// scheduleClosing waits for up to another timeout while the driver has a backlog, which may hold a reply from before o.deadline.
+func (d *driver) scheduleClosing(o *operation, delay, timeout time.Duration) {
 	scheduledAt := d.backend.Now()
 	o.cancelTimer = d.backend.After(delay, func() {
-		if d.hasOutageSince(scheduledAt) {
+		now := d.backend.Now()
+		switch backlogDelay := now - scheduledAt - delay; {
+		case d.hasOutageSince(scheduledAt):
 			d.scheduleTimeout(o, timeout, timeout)
-		} else {
+		case backlogDelay >= minBacklogDelay && now < o.deadline+timeout:
+			d.scheduleClosing(o, backlogDelay, timeout)
+		default:
 			d.closeOperation(o, nil, false)
 		}
 	})
@@ -86,6 +101,9 @@ func (d *driver) OnReply(_ ProcessID, reply Reply) {
 		o.onDelivery(&reply)
 	case reply.Outcome != OutcomeAttempt:
 		delete(d.operations, o.id)
+		if reply.SentAt > o.deadline && !d.hasOutageSince(o.start) {
+			d.closeOperation(o, nil, false)
+		}
 		if o.isClosed {
 			d.recordLateResult(o, &reply)
 		} else {

@@ -105,6 +105,8 @@ type Reply struct {
 	Stages   *report.Stages
 	// Trace has the events of a slow traced lookup.
 	Trace []string
+	// SentAt is when the process sent the reply, on the backend's clock. It is zero if the backend delivers it at once.
+	SentAt time.Duration
 }
 
 // Version identifies a signed record.

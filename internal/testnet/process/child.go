@@ -329,6 +329,9 @@ func (c *child) startAttack() {
 
 // report returns once r is in the pipe, so that a later crash cannot lose it.
 func (c *child) report(r report) {
+	if r.Reply != nil {
+		r.Reply.SentAt = c.clock.network.now()
+	}
 	c.reportMutex.Lock()
 	defer c.reportMutex.Unlock()
 	_ = c.reports.Encode(&r) // It fails only if the runner has exited, which also ends the input.
