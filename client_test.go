@@ -3,6 +3,7 @@ package pollen_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -134,6 +135,26 @@ func TestExpiredValueHidesOlderVersions(t *testing.T) {
 	found, err := sharedNetwork().NewClient().Get(t.Context(), saved.Address())
 	require.ErrorIs(t, err, pollen.ErrExpired)
 	require.Equal(t, saved.Receipt(), found.Receipt())
+}
+
+func TestAbsentBlobIsUnavailableWithoutTheNetworkTime(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	network := pollentest.New(t, pollentest.Options{})
+	client := network.NewClient()
+	address := pollen.BlobAddress{Owner: pollen.GenerateKey().Owner(), ExpiresAt: time.Now().Add(-24 * time.Hour)}
+	_, err := client.GetBlobAt(t.Context(), address)
+	require.ErrorIs(t, err, pollen.ErrExpired)
+
+	// The group loses its quorum between the read and the time query.
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err = client.GetBlobAt(pollen.WithTrace(ctx, func(event pollen.TraceEvent) {
+		if event.Kind == "quorum" {
+			assert.NoError(t, errors.Join(network.Peers[0].Close(), network.Peers[1].Close()))
+		}
+	}), address)
+	require.ErrorIs(t, err, pollen.ErrUnavailable)
 }
 
 func TestBatchKeepsItsOrder(t *testing.T) {

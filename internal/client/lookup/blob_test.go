@@ -3,6 +3,7 @@ package lookup_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,26 @@ func TestReturnedBlobIsNeverAbsentLater(t *testing.T) {
 	require.ErrorIs(t, c.Get(reader, blob.Key()).Err, lookup.ErrUnavailable)
 	c.StoreRecord(blob, members[1:])
 	c.RequireRecord(reader, blob)
+}
+
+func TestAbsentBlobStaysExpiredAfterAnEarlierNetworkTime(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	reader := c.AddReader(proof)
+	expiresAt := reader.WallTime().Add(-c.Parameters.Timing.ListInterval/4 - time.Second)
+	hasExpired := func(p *static.Peer) bool {
+		return static.Await(c, func(onDone func(bool)) {
+			p.Client.CheckAbsentBlob(record.DeriveKey(c.Owner.ID(), "blob"), expiresAt, 0, func(hasExpired bool, err error) {
+				require.NoError(t, err)
+				onDone(hasExpired)
+			})
+		})
+	}
+	require.True(t, hasExpired(reader))
+	for _, member := range members {
+		member.SetClockOffset(-5 * time.Second)
+	}
+	require.False(t, hasExpired(c.AddReader(proof)))
+	require.True(t, hasExpired(reader))
 }

@@ -27,3 +27,15 @@ func (c *Client) checkNoBlob(key, blobKey keyspace.Key, deadline time.Duration, 
 	})
 	return func() { cancel() }
 }
+
+// CheckAbsentBlob passes to onDone whether the blob at key, which no member holds, counts as expired. Members forget a blob no
+// earlier than half a list interval after expiresAt, and half of that is a margin for the network time. A measurement can be
+// below an earlier one, so the client remembers its answers.
+func (c *Client) CheckAbsentBlob(key keyspace.Key, expiresAt time.Time, timeout time.Duration, onDone func(hasExpired bool, err error)) env.Cancel {
+	return c.GetTimeOfAnyGroup(key, timeout, func(now time.Time, err error) {
+		if err == nil && expiresAt.After(c.expiredUntil) && now.Sub(expiresAt) >= c.network.Timing.ListInterval/4 {
+			c.expiredUntil = expiresAt
+		}
+		onDone(!expiresAt.After(c.expiredUntil), err)
+	})
+}

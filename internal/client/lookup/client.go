@@ -71,7 +71,9 @@ type Client struct {
 	promiseSalt      uint64
 	latestTimeSample timeSample
 	timeQueries      timeQueryPool
-	watches          *watch.Set
+	// expiredUntil is the latest expiry that CheckAbsentBlob has reported as passed.
+	expiredUntil time.Time
+	watches      *watch.Set
 }
 
 // NewClient returns a Client.
