@@ -189,11 +189,15 @@ func measureHandoffOverhead(t *testing.T, seed uint64) float64 {
 }
 
 func TestHandoffEndsAlthoughAllCollectorsAreSilent(t *testing.T) {
-	f, saved := newFixture(t, 1, groupSize), syncgroup.SignRecords(t, 10, 1, 10)
-	syncgroup.PutRecords(f.members[:quorum], saved...)
-	syncgroup.SilencePeers(f.members[:collectorCount+1])
-	require.Less(t, f.runHandoff(f.members[collectorCount+1:]), 2*computeStartDelay(collectorCount+1, false))
-	f.newcomer.RequireHolds(saved...)
+	// A group reports a stall after 40 s. The handoff of a merge is urgent.
+	for origin, maxDuration := range map[ring.Origin]time.Duration{ring.OriginChange: 30 * time.Second, ring.OriginMerge: 20 * time.Second} {
+		f, saved := newFixture(t, 1, groupSize), syncgroup.SignRecords(t, 10, 1, 10)
+		f.successor.Origin = origin
+		syncgroup.PutRecords(f.members[:quorum], saved...)
+		syncgroup.SilencePeers(f.members[:collectorCount+1])
+		require.Less(t, f.runHandoff(f.members[collectorCount+1:]), maxDuration, "origin %d", origin)
+		f.newcomer.RequireHolds(saved...)
+	}
 }
 
 func TestRecordsOfColludersStayOutOfTheCheckpoint(t *testing.T) {
@@ -286,7 +290,7 @@ func TestCheckpointWithAnUnavailableRecordDoesNotBlockTheHandoff(t *testing.T) {
 	for _, p := range f.Peers[1:] {
 		colluder.Transport.Send(p.Contact, f.buildCheckpoint(index, f.successor, quorum))
 	}
-	require.Less(t, f.WaitUntil(isDone), computeStartDelay(4, false))
+	require.Less(t, f.WaitUntil(isDone), 4200*time.Millisecond)
 	f.newcomer.RequireHolds(saved...)
 }
 
