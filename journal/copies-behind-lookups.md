@@ -68,6 +68,8 @@ the size of its route. Later epochs add nothing, because members shorten the pro
 So the fifth minute begins a plateau. It rises per peer, because the survivors share the work, but hardly per machine, and it outlasts the storm by minutes. The floor of the copies is 3.8 to 4.2 datagrams a second (computed).
 Handoffs covered 6% of these lookups, and had 47% of those over 1.2 s.
 
+At a2daffaf, with the later changes of reads and handoffs, the first 330 s of the storm at that load have a worst minute of 801 and 994 ms, with the median machine at 64% and 67% (seeds 1 and 2).
+
 ## Slow recoveries on a saturated machine
 
 We [suspected](checks-after-shared-rounds.md) that the pacing of copies had made recoveries take 72 to 96 s. To test that, 130 simulated peers in two groups shared one core that was 55% busy, and 26 members of one group crashed.
@@ -79,8 +81,11 @@ We [suspected](checks-after-shared-rounds.md) that the pacing of copies had made
 | With pacing, and almost no records | 39, 21, 19 |
 
 **The opposite is true: the copies were too fast.** A recovery needs none of them, but 39 candidates at the lowest rate, then 100 records a second, saturated the core. Every timeout of the recovery grew with that queue.
-Adding the retry delay to the pace gave 46 to 110 s over five seeds, and was dropped. Above a utilization of 92%, background copies now fall to 20 records a second, and the others to 100.
-At a2daffaf, seeds 1 to 5 have outages of 51, 42, 27, 57 and 35 s. That build also has other changes of the recovery.
+Adding the retry delay to the pace gave 46 to 110 s over five seeds, and was dropped. Above a utilization of 92%, background copies now fall to 20 records a second.
+At a2daffaf, seeds 1 to 5 have outages of 51, 42, 27, 57 and 35 s. That build also has other changes of the recovery, and limited the copies of a group without slack to 100 records a second.
+
+**That limit was a mistake.** A tester, which is a model, ran busy loops of the lowest priority beside real peers. They count as saturation, so a recovered group stayed without slack for over 190 s instead of 33.
+Such copies are unpaced again, and a waiting one notices the loss of slack within 2 s. The five outages are then 51, 43, 38, 60 and 49 s. Counting that time as idle would have hidden the load of peers that run at a low priority themselves.
 
 After a healed partition, a real run had saturated machines too. Simulated with 1,000 peers, the copies were only 1.9 of the 46 datagrams a second in that minute, and pings, reads and membership the rest.
 

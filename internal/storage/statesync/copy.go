@@ -54,7 +54,6 @@ func (s *Service) Copy(prefix keyspace.Prefix, buildSource func() (*ring.Config,
 }
 
 // CopyInBackground is Copy, but leaves the processors and uplinks to lookups while hasSlack holds for all copies of prefix.
-// Without slack, it slows down only on a saturated processor.
 func (s *Service) CopyInBackground(prefix keyspace.Prefix, buildSource func() (*ring.Config, Scope), hasSlack func() bool, onDone func()) env.Cancel {
 	subscriber := &copySubscriber{buildSource: buildSource, hasSlack: hasSlack, onDone: onDone}
 	c := s.copies[prefix]

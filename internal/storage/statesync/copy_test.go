@@ -143,10 +143,19 @@ func TestOnlyABackgroundCopyYieldsToABusyProcessor(t *testing.T) {
 	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.9, true).Seconds(), 5, "seconds at the lowest rate")
 }
 
-func TestCopiesSlowDownOnASaturatedProcessor(t *testing.T) {
+func TestSaturatedProcessorSlowsACopyOnlyUntilItsGroupLosesItsSlack(t *testing.T) {
 	slowtest.Skip(t)
-	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.99, false).Seconds(), 6, "seconds without slack")
-	require.InDelta(t, 150, measureCopyOnBusyCore(t, 0.99, true).Seconds(), 30, "seconds with slack")
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 100)
+	sources, learner := g.AddPeers(16, records...), g.AddPeer()
+	shareBusyCore(g, 0.99, learner)
+	config, hasSlack, isDone := syncgroup.BuildConfig(sources...), true, false
+	buildSource := func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }
+	learner.CopyInBackground(wholeRing, buildSource, func() bool { return hasSlack }, func() { isDone = true })
+	g.RunFor(time.Minute)
+	require.Less(t, learner.CountRecords(), 1800, "20 records a second, and one batch for each part")
+	hasSlack = false
+	require.Less(t, g.WaitUntil(func() bool { return isDone }), 5*time.Second)
+	learner.RequireHolds(records...)
 }
 
 func TestBusySuppliersLeaveABackgroundCopyToTheOthersUpToAThirdOfThem(t *testing.T) {

@@ -176,8 +176,8 @@ func (f *fetch) requestBatch(worker, missCount int) bool {
 			// The records are spreading, so the next request needs no backoff.
 			missCount %= attemptsPerBackoff
 		}
-		if f.owner != nil {
-			f.workers[worker] = s.Env.After(f.owner.chargeRecords(len(batch)-len(missing)), func() { f.handleResult(worker, missCount, missing, err) })
+		if request.IsBackground {
+			f.workers[worker] = f.owner.paceRecords(len(batch)-len(missing), func() { f.handleResult(worker, missCount, missing, err) })
 		} else {
 			f.handleResult(worker, missCount, missing, err)
 		}
