@@ -179,8 +179,8 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	if err != nil {
 		return err
 	}
-	n.Replica = replica.New(e, wrappedTransport, mux, network.ID, n.store, n.Groups)
-	n.Rounds = rounds.Serve(e, wrappedTransport, mux, network.ID, options.Key, n.Replica)
+	n.Replica = replica.New(e, n.Groups.GetMemberTransport(), mux, network.ID, n.store, n.Groups)
+	n.Rounds = rounds.Serve(e, n.Groups.GetMemberTransport(), mux, network.ID, options.Key, n.Replica)
 	n.Replica.ServeHotKeys(mux, options.Key, n.Client.Aggregation().BuildHint)
 	n.setAggregationLimit = n.Client.Aggregation().Serve(mux, transport.DefaultUploadLimit, func() netip.AddrPort {
 		contact, _ := n.getContact()

@@ -47,6 +47,10 @@ func (t relayingTransport) Call(to ring.Contact, m message.Message, options rpc.
 	return t.Transport.Call(to, m, options, onReply)
 }
 
+// GetMemberTransport returns a transport that also reaches members at their new addresses and through standby relays.
+// It is no overload.Urgency.
+func (g *Manager) GetMemberTransport() rpc.Transport { return struct{ rpc.Transport }{g.transport} }
+
 // updateContact replaces a contact that comes from a configuration.
 func (t relayingTransport) updateContact(to ring.Contact) ring.Contact {
 	for _, m := range t.manager.memberships {

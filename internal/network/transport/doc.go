@@ -19,7 +19,7 @@
 //	1     request                                 remaining timeout  the same
 //	3, 4  missing fragments of a reply, request                      bitmap
 //	5     forward                                 traffic class      target ID, inner datagram
-//	6     forwarded                                                  inner datagram
+//	6     forwarded                               queue delay        inner datagram
 //	7, 8  cookie offered, echoed                                     4 bytes
 //	9     padding                                                    zeros
 //	10    narrow, only as the first frame                            none
@@ -45,7 +45,8 @@
 // A call tries a recently verified address, the contact's confirmed address, the relay through which the peer
 // was last heard, and the contact's relays, in that order. An address that is unconfirmed, or has failed while a relay
 // worked, follows the first relay, and gets challenges until it answers. The sender names a peer to a relay, never
-// an address, and the relay can neither read nor alter the inner datagram.
+// an address, and the relay can neither read nor alter the inner datagram. Callers leave a relay that reports a longer queue
+// than another.
 //
 // After sustained relayed traffic, the receiver asks the relay for an introduction. The relay sends
 // both peers the other's verified address, and each sends a challenge there, which opens its NAT.

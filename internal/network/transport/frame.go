@@ -63,8 +63,8 @@ type frame struct {
 	// poll marks the last frame of a burst, after which the receiver reports what it lacks. In a request
 	// without fragments, it asks for wide ones in the reply.
 	poll bool
-	// argument is the remaining timeout of a kindRequest, the time that the handler has taken for a kindReply, and the
-	// overload.Class of a kindForward.
+	// argument is the remaining timeout of a kindRequest, the time that the handler has taken for a kindReply, the
+	// overload.Class of a kindForward, and the wait of a kindForwarded in the queue of the relay.
 	argument uint8
 	fragment fragmentHeader
 	exchange packet.Exchange
@@ -107,7 +107,7 @@ func buildPadding(exchange packet.Exchange, size int) frame {
 
 func (k frameKind) isResponse() bool { return k == kindReply || k == kindMissing }
 func (k frameKind) hasArgument() bool {
-	return k == kindRequest || k == kindForward || k == kindDelayedReply
+	return k == kindRequest || k == kindForward || k == kindForwarded || k == kindDelayedReply
 }
 
 func (f *frame) isFragment() bool { return f.fragment.count > 0 }

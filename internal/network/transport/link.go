@@ -55,6 +55,8 @@ type link struct {
 	// overtakenAt is when a call that tried this relay first was answered on another path. An answer
 	// through this relay resets it.
 	overtakenAt time.Duration
+	// queueDelay is the wait that this relay has reported at queueReportedAt.
+	queueDelay, queueReportedAt time.Duration
 	// unansweredSince is the time of the first request since the latest direct datagram, or of the latest relayed one after that.
 	unansweredSince time.Duration
 	unansweredCount uint8

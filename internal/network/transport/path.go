@@ -18,8 +18,8 @@ const pathLifetime = 30 * time.Second
 // relayTrialInterval separates the requests that take a relay to an address that does not answer.
 const relayTrialInterval = 500 * time.Millisecond
 
-// maxRelayDelay is the round-trip time above the minimum at which a relay counts as congested.
-const maxRelayDelay = 100 * time.Millisecond
+// relayDelayStep is the resolution at which callers compare the queues of relays. A relay's own report holds for relayReportLifetime.
+const relayDelayStep, relayReportLifetime = 100 * time.Millisecond, time.Second
 
 // path is a way to a peer.
 type path struct {
@@ -59,13 +59,17 @@ func (p path) getNextHop(peer *link) *link {
 	return peer
 }
 
-// getPenalty is 1 for a relay whose round trips show a queue, and else 0. So a peer on a slow or
-// busy uplink relays only where no other can.
-func (p path) getPenalty() int {
-	if p.relay != nil && p.relay.rtt.smoothed-p.relay.rtt.minimum > maxRelayDelay {
-		return 1
+// getPenalty ranks a relay by the queue that it reports, or that its round trips show. So a peer on a slow or busy uplink
+// relays only where no other can. A false report gains nothing over an honest relay without a queue.
+func (p path) getPenalty(now time.Duration) int {
+	if p.relay == nil {
+		return 0
 	}
-	return 0
+	delay := min(p.relay.rtt.smoothed-p.relay.rtt.minimum, relayDelayStep)
+	if env.IsRecent(p.relay.queueReportedAt, now, relayReportLifetime) {
+		delay = max(delay, p.relay.queueDelay)
+	}
+	return int(delay / relayDelayStep)
 }
 
 // pathList holds distinct paths, best first.
@@ -148,7 +152,7 @@ func (t *Endpoint) appendFallbackPaths(paths pathList, peer *link, contact ring.
 	slices.SortStableFunc(paths[knownCount:], func(a, b path) int {
 		return cmp.Or(t.rankSilence(a.relay)-t.rankSilence(b.relay), cmp.Compare(a.relay.overtakenAt, b.relay.overtakenAt))
 	})
-	slices.SortStableFunc(paths, func(a, b path) int { return a.getPenalty() - b.getPenalty() })
+	slices.SortStableFunc(paths, func(a, b path) int { return a.getPenalty(t.env.Now()) - b.getPenalty(t.env.Now()) })
 	// The doubtful addresses follow the best relay.
 	otherRelays := slices.Clone(paths[min(directCount+1, len(paths)):])
 	paths = paths[:len(paths)-len(otherRelays)]

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -103,4 +104,30 @@ func TestOneSenderCannotDelayOthersAtARelay(t *testing.T) {
 	result := n.runCall(n.addPeer(0), contact, newPayload(1), rpc.CallOptions{Once: true})
 	assert.Positive(t, relay.Stats().Drops[dropQueueFull])
 	assert.Less(t, result.elapsed, 2*testRTT+50*time.Millisecond)
+}
+
+// The calls need 2.4 times the uplink of one relay.
+func TestCallsSpreadOverCongestedRelays(t *testing.T) {
+	const callCount, interval = 400, 25 * time.Millisecond
+	n := newTestNetwork(t, 1)
+	relays, client := []*testPeer{n.addPeer(0), n.addPeer(0), n.addPeer(0)}, n.addPeer(0)
+	server, contact := n.addRelayedServer(relays...)
+	contact.Address = netip.AddrPort{}
+	for _, relay := range relays {
+		relay.SetUploadLimit(20_000)
+	}
+	n.shouldDrop = func(sent virtual.Packet) bool {
+		return sent.From == client.host.Address() && sent.To == server.host.Address() || sent.From == server.host.Address() && sent.To == client.host.Address()
+	}
+	replyCount := 0
+	for range callCount {
+		client.Call(contact, newPayload(900), rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
+			if err == nil {
+				replyCount++
+			}
+		})
+		n.RunFor(interval)
+	}
+	n.RunFor(defaultTimeout)
+	assert.Greater(t, replyCount, callCount*95/100)
 }

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/packet"
 	"pollen.example/pollen/internal/network/overload"
@@ -25,7 +27,9 @@ func (t *Endpoint) handleForward(in *incoming) {
 	}
 	// The sender names the class, but gets only the share of one source in it.
 	label := t.getLabel(nameRelay, overload.Class(in.argument), in.via.address)
-	t.sendSingleFrame(target, via, label, frame{kind: kindForwarded, exchange: t.newExchange(), payload: in.payload[packet.IDSize:]})
+	// Pongs bypass the queue, so round trips to the relay do not show it.
+	queueDelay := encodeHandlingTime(t.estimateDelay(label.flow, len(in.payload)))
+	t.sendSingleFrame(target, via, label, frame{kind: kindForwarded, argument: queueDelay, exchange: t.newExchange(), payload: in.payload[packet.IDSize:]})
 }
 
 // handleForwarded unwraps a relayed datagram. Its replies return through the same relay.
@@ -34,5 +38,6 @@ func (t *Endpoint) handleForwarded(in *incoming) {
 		t.stats.Drops[dropMalformed]++
 		return
 	}
+	in.peer.queueDelay, in.peer.queueReportedAt = time.Duration(in.argument)*handlingUnit, t.env.Now()
 	t.receiveDatagram(path{address: in.via.address, relay: in.peer, isReturn: true}, in.payload)
 }
