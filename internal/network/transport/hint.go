@@ -46,7 +46,9 @@ func listAddresses(contact ring.Contact) (addresses []netip.AddrPort) {
 // contact, so that one that answers becomes the path. An unconfirmed one also gets a copy, because the relay may be gone.
 func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *transfer) (isCopied bool) {
 	addresses := listAddresses(contact)
-	if len(addresses) == 0 || len(contact.Relays) == 0 {
+	// Most requests to a silent peer go to its confirmed address anyway. Challenges would only use up their backoff.
+	isSilent := peer.failureCount > 0 && contact.IsReachable() && !peer.isBypassed(t.env.Now())
+	if len(addresses) == 0 || len(contact.Relays) == 0 || isSilent {
 		return false
 	}
 	now, state := t.env.Now(), &peer.hint

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/voteauth"
@@ -43,6 +44,40 @@ func TestLeaderOnABusyMachineStepsDownUnlessAllAreBusy(t *testing.T) {
 		setUtilization(g.members, utilization)
 		require.NotZero(t, g.countRoundQueries(leader))
 	}
+}
+
+func TestLeaderOfASaturatedGroupStays(t *testing.T) {
+	g, index := startBusyGroup(t)
+	leader := g.members[index]
+	for _, utilization := range []float64{0.6, 0.7, 0.8, 0.9, 0.95} {
+		setUtilization(g.members, utilization)
+		g.runReads(1, 0)
+	}
+	leader.Utilization = 1
+	for _, member := range g.members {
+		member.Delay = 100 * time.Millisecond
+	}
+	g.runReads(warmUpReadCount, time.Second)
+	require.Greater(t, leader.Endpoint.GetLoadDelay(), 60*time.Millisecond)
+	require.Zero(t, static.CountSent(g.members, "accusation"))
+}
+
+func TestRoundsAreSmallAgainSoonAfterAPartition(t *testing.T) {
+	g, index := startBusyGroup(t)
+	leader, isPartitioned := g.members[index], true
+	for _, member := range g.members[32:] {
+		member.Intercept = func(*rpc.Request) bool { return isPartitioned }
+	}
+	for range 30 {
+		g.addReader().Client.Get(g.records[0].Key(), lookup.GetOptions{}, func(lookup.GetResult) {})
+		g.RunFor(time.Second)
+	}
+	g.RunFor(15 * time.Second)
+	isPartitioned = false
+	g.runReads(3, time.Second)
+	before := static.CountSent([]*static.Peer{leader}, "round")
+	g.runReads(1, 0)
+	require.InDelta(t, 47, static.CountSent([]*static.Peer{leader}, "round")-before, 5)
 }
 
 // The leader and the first entries collude.

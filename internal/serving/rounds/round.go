@@ -342,13 +342,14 @@ func (r *round) publishResults(indexes []int, isComplete bool) {
 	r.server.publishResults(reads, results, isComplete || r.openCallCount == 0)
 }
 
-// rateMembers counts silence, and votes that no read could use, as failures. If most members have failed, the leader is the likely cause.
+// rateMembers counts silence, and votes that no read could use, as failures. If more members have failed than may be
+// faulty, the leader or a partition is the likely cause.
 func (r *round) rateMembers() {
 	var useful ring.Slots
 	for _, voters := range r.usefulByRead {
 		useful |= voters
 	}
-	isLeaderAtFault := (r.counted &^ useful).Count() > max(r.config.FaultLimit(), useful.Count())
+	isLeaderAtFault := (r.asked &^ useful).Count() > r.config.FaultLimit()
 	for slot := range r.asked.All() {
 		if useful.Has(slot) || !isLeaderAtFault {
 			r.voters[slot].addOutcome(useful.Has(slot), r.startedAt, r.server.env.Now())

@@ -110,7 +110,8 @@ func (s *Server) isDispensable(config *ring.Config) bool {
 // processor. Each of its rounds would have that delay three times.
 func (s *Server) checkOverload(config *ring.Config, isLeading bool) {
 	utilization, limit := s.env.GetProcessorUtilization(), s.getGroupUtilization()
-	if s.transport.GetLoadDelay() < overloadDelay {
+	// In a saturated group half of the monitors exceed the median, and each change of the leader adds rounds.
+	if s.transport.GetLoadDelay() < overloadDelay || limit > highUtilization {
 		limit = max(limit+overloadMargin, overloadUtilization)
 	}
 	own := &s.openPeer(s.transport.Self()).asLeader
