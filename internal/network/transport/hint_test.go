@@ -66,6 +66,7 @@ func TestPartitionCostsFewRelayedDatagramsAndEndsOnTheDirectPath(t *testing.T) {
 	}
 	runCalls(1)
 	n.shouldDrop = func(p virtual.Packet) bool { return p.To == server.host.Address() }
+	n.RunFor(pathLifetime)
 	runCalls(callCount)
 	_, relayedCount := n.sumTraffic(client.host.Address(), relay.host.Address())
 	require.Less(t, relayedCount, callCount/2)

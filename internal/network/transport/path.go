@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -59,17 +60,29 @@ func (p path) getNextHop(peer *link) *link {
 	return peer
 }
 
-// getPenalty ranks a relay by the queue that it reports, or that its round trips show. So a peer on a slow or busy uplink
-// relays only where no other can. A false report gains nothing over an honest relay without a queue.
-func (p path) getPenalty(now time.Duration) int {
-	if p.relay == nil {
-		return 0
-	}
-	delay := min(p.relay.rtt.smoothed-p.relay.rtt.minimum, relayDelayStep)
-	if env.IsRecent(p.relay.queueReportedAt, now, relayReportLifetime) {
-		delay = max(delay, p.relay.queueDelay)
+// rankQueue ranks a relay by the queue that it reports, or that its round trips show. A false report gains nothing over an
+// honest relay without a queue.
+func (l *link) rankQueue(now time.Duration) int {
+	delay := min(l.rtt.smoothed-l.rtt.minimum, relayDelayStep)
+	if env.IsRecent(l.queueReportedAt, now, relayReportLifetime) {
+		delay = max(delay, l.queueDelay)
 	}
 	return int(delay / relayDelayStep)
+}
+
+// sortByQueue reorders relayed paths if the first has a queue. So a peer on a slow or busy uplink relays only where no other
+// can. A dead relay reports no queue, so one that forwards nothing gets only one trial in relayReportLifetime.
+func sortByQueue(paths pathList, now time.Duration) {
+	if len(paths) == 0 || paths[0].relay.rankQueue(now) == 0 {
+		return
+	}
+	getRank := func(relay *link) int {
+		if env.IsRecent(relay.lastSent, now, relayReportLifetime) && !env.IsRecent(relay.queueReportedAt, now, relayReportLifetime) {
+			return math.MaxInt
+		}
+		return relay.rankQueue(now)
+	}
+	slices.SortStableFunc(paths, func(a, b path) int { return cmp.Compare(getRank(a.relay), getRank(b.relay)) })
 }
 
 // pathList holds distinct paths, best first.
@@ -156,7 +169,7 @@ func (t *Endpoint) appendFallbackPaths(paths pathList, peer *link, contact ring.
 	slices.SortStableFunc(paths[knownCount:], func(a, b path) int {
 		return cmp.Or(t.rankSilence(a.relay)-t.rankSilence(b.relay), cmp.Compare(a.relay.overtakenAt, b.relay.overtakenAt))
 	})
-	slices.SortStableFunc(paths, func(a, b path) int { return a.getPenalty(t.env.Now()) - b.getPenalty(t.env.Now()) })
+	sortByQueue(paths[directCount:], t.env.Now())
 	// The doubtful addresses follow the best relay.
 	otherRelays := slices.Clone(paths[min(directCount+1, len(paths)):])
 	paths = paths[:len(paths)-len(otherRelays)]

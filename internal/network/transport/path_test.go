@@ -106,12 +106,14 @@ func TestOneSenderCannotDelayOthersAtARelay(t *testing.T) {
 	assert.Less(t, result.elapsed, 2*testRTT+50*time.Millisecond)
 }
 
-// The calls need 2.4 times the uplink of one relay.
+// The replies need over twice the uplink of one relay.
 func TestCallsSpreadOverCongestedRelays(t *testing.T) {
 	const callCount, interval = 400, 25 * time.Millisecond
 	n := newTestNetwork(t, 1)
-	relays, client := []*testPeer{n.addPeer(0), n.addPeer(0), n.addPeer(0)}, n.addPeer(0)
+	relays, client := []*testPeer{n.addPeer(0), n.addPeer(0), n.addPeer(0), n.addPeer(0)}, n.addPeer(0)
 	server, contact := n.addRelayedServer(relays...)
+	server.SetHandler(func(request *rpc.Request) { request.Reply(newPayload(900)) })
+	relays[0].host.Kill()
 	contact.Address = netip.AddrPort{}
 	for _, relay := range relays {
 		relay.SetUploadLimit(20_000)
@@ -119,9 +121,10 @@ func TestCallsSpreadOverCongestedRelays(t *testing.T) {
 	n.shouldDrop = func(sent virtual.Packet) bool {
 		return sent.From == client.host.Address() && sent.To == server.host.Address() || sent.From == server.host.Address() && sent.To == client.host.Address()
 	}
+	require.NoError(t, n.runCall(client, contact, newPayload(1), rpc.CallOptions{}).err)
 	replyCount := 0
 	for range callCount {
-		client.Call(contact, newPayload(900), rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
+		client.Call(contact, newPayload(1), rpc.CallOptions{Once: true}, func(_ message.Message, err error) {
 			if err == nil {
 				replyCount++
 			}
@@ -129,5 +132,5 @@ func TestCallsSpreadOverCongestedRelays(t *testing.T) {
 		n.RunFor(interval)
 	}
 	n.RunFor(defaultTimeout)
-	assert.Greater(t, replyCount, callCount*95/100)
+	assert.Greater(t, replyCount, callCount*3/4, "one relay carries under half")
 }
