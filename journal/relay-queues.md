@@ -34,4 +34,30 @@ The class alone made writes collapse, because failed reads had been their only l
 
 **Cost.** The median lookup rose from about 230 to 440 ms in a group with two reachable members that had no failures before (seed 5). The rules also apply where punched paths make them needless.
 
-**Open.** A third of the writes still time out without a reachable member, as a third did when reachable members were preferred (one seed each).
+## An idle relay beside two saturated ones
+
+**Problem.** Seed 10 came to save 76% of its writes. We looked for a regression, and found none: a commit after 5c9f32ca, up to 415019d7, changed the sample of that seed from two reachable members to one.
+Seed 17 saved 85% before and after, but the test had never reached it. The bytes by sender showed the cause: two public peers sent 120 kB/s, and the third 51.
+
+- Leaders of reads and writes used only the certified relays. The standby relays served membership traffic and clients.
+- A pair of peers stayed on its relay. The penalty for a queue relied on round trips to the relay, whose pongs bypass that queue.
+
+| Percent of the writes saved | Seed 10 | Seed 17 |
+|---|--:|--:|
+| Before | 76 | 85 |
+| One entry for each read | 77 | 85 |
+| A prepare asks only one spare member | 76 | 79 |
+| At most one retransmission by the leader | 77 | 87 |
+| 2 s more for a leader | 76 | 92 |
+| A caller leaves a relay after a reply that is 300 ms late | 76 | 93 |
+| A relay reports its queue in one bit | 82 | 100 |
+| It reports the delay, in one byte | 79 | 93 |
+| Leaders use standby relays | 90 | 100 |
+| **The last two** | 100 | 100 |
+
+My wrong guess was that the load exceeded all three uplinks, so that only fewer bytes could help. The first four variants follow from it.
+
+A relay reports the wait of the datagram's own flow, so a flood by another sender moves no caller. The report reaches only the receiver, so traffic in one direction does not move.
+A dead relay reports no queue, and would attract all calls; it gets one trial a second. With three slow relays and a dead one, 355 of 400 calls succeed, against 172 before.
+
+**Open.** Without a reachable member, 15% of the writes time out (seed 94, the only such seed of 79).

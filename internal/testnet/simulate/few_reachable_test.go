@@ -2,6 +2,7 @@ package simulate_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,14 +28,24 @@ func TestFewReachableMembersCarryTheLoadOfTheirGroup(t *testing.T) {
 	}
 }
 
+// countReachableMembers runs only the genesis of few_reachable_members_symmetric.
+func countReachableMembers(t *testing.T, seed uint64) int {
+	result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed, s.Warmup, s.Duration = seed, 0, time.Second })
+	return result.Groups.SlotsByNAT["public"]
+}
+
 // The seed decides how many members are reachable. All other datagrams cross the uplinks of about three relays.
 func TestKnownBugRelaysLimitTheWritesOfAGroupWithoutReachableMembers(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	const maxSeed, expectedShare, minWriteShare = 40, 0.99, 0.5
+	const maxSeed, expectedShare, minWriteShare = 200, 0.99, 0.5
+	const minSeedCount = 13
 	seenCounts := map[int]bool{}
 	for seed := uint64(1); !seenCounts[0] || !seenCounts[1]; seed++ {
 		require.LessOrEqual(t, seed, uint64(maxSeed), "the seeds lack a group with no or with one reachable member")
+		if seenCounts[1] && seed > minSeedCount && countReachableMembers(t, seed) > 0 {
+			continue
+		}
 		result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed = seed })
 		require.True(t, result.Check.Passed(), result.Check.Examples)
 		require.GreaterOrEqual(t, float64(result.Lookups.SuccessShare), expectedShare, "lookups of seed %d", seed)
