@@ -43,7 +43,7 @@ func listAddresses(contact ring.Contact) (addresses []netip.AddrPort) {
 }
 
 // tryAddresses accompanies the first transmission of x, which took the fallback path via. It challenges the addresses of
-// contact, so that one that answers becomes the path. An unconfirmed or silent one gets a copy, because the relay may be gone.
+// contact, so that one that answers becomes the path. An unconfirmed one also gets a copy, because the relay may be gone.
 func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *transfer) (isCopied bool) {
 	addresses := listAddresses(contact)
 	if len(addresses) == 0 || len(contact.Relays) == 0 {
@@ -53,13 +53,11 @@ func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *t
 	if peer.addressSeenAt > state.challengedAt {
 		state.challengeCount = 0
 	}
-	// A peer that is silent on all paths probably returns at its confirmed address. Challenges would only use up their backoff.
-	isSilent := peer.failureCount > 0 && contact.IsReachable() && !peer.isBypassed(now)
-	isDue := !isSilent && !t.isCutOff() && (state.challengeCount == 0 || now-state.challengedAt >= minPunchInterval<<(state.challengeCount-1))
+	isDue := !t.isCutOff() && (state.challengeCount == 0 || now-state.challengedAt >= minPunchInterval<<(state.challengeCount-1))
 	if isDue {
 		state.challengedAt, state.challengeCount = now, min(state.challengeCount+1, maxHintBackoff+1)
 	}
-	needsCopy := isSilent || !contact.IsReachable() && state.challengeCount <= maxCopiedChallenges
+	needsCopy := !contact.IsReachable() && state.challengeCount <= maxCopiedChallenges
 	for _, address := range addresses {
 		if isDue {
 			t.queueChallenge(peer, address, packet.FormLong)

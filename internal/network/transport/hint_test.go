@@ -52,30 +52,6 @@ func TestCallerKeepsADirectPathOnlyWhileItAnswers(t *testing.T) {
 	}
 }
 
-func TestPartitionCostsFewRelayedDatagramsAndEndsOnTheDirectPath(t *testing.T) {
-	const callCount = 45
-	n := newTestNetwork(t, 1)
-	relay, client := n.addPeer(0), n.addPeer(0)
-	server, contact := n.addRelayedServer(relay)
-	runCalls := func(count int) {
-		n.packets = nil
-		for range count {
-			client.Call(contact, newPayload(10), rpc.CallOptions{Once: true}, func(message.Message, error) {})
-			n.RunFor(time.Second)
-		}
-	}
-	runCalls(1)
-	n.shouldDrop = func(p virtual.Packet) bool { return p.To == server.host.Address() }
-	n.RunFor(pathLifetime)
-	runCalls(callCount)
-	_, relayedCount := n.sumTraffic(client.host.Address(), relay.host.Address())
-	require.Less(t, relayedCount, callCount/2)
-
-	n.shouldDrop = nil
-	runCalls(3)
-	require.Equal(t, testRTT, n.runCall(client, contact, newPayload(10), rpc.CallOptions{Once: true}).elapsed)
-}
-
 func TestUnconfirmedAddressNeedsNoWorkingRelay(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	relay, client := n.addPeer(0), n.addPeer(0)

@@ -121,16 +121,12 @@ func (t *Endpoint) isRelayDue(peer *link) bool {
 	return peer.unansweredCount > 1 && t.env.Now()-peer.unansweredSince >= overload.ExtendTimeout(t, relayTrialInterval, overload.Reply)
 }
 
-// recordRequest counts an attempt on the path via until the next direct datagram of the peer. While calls fail on all
-// paths, as in a partition, only every third attempt takes a relay.
+// recordRequest counts an attempt on the path via until the next direct datagram of the peer.
 func (l *link) recordRequest(via path, now time.Duration) {
 	if l.unansweredCount == 0 || via.relay != nil {
 		l.unansweredSince = now
 	}
 	l.unansweredCount = min(l.unansweredCount+1, 2)
-	if via.relay != nil && l.failureCount > 0 {
-		l.unansweredCount = 0
-	}
 }
 
 // rankSilence is 1 for a relay that does not answer its own requests, and else 0.
