@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
+	"pollen.example/pollen/internal/testnet/simulate"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -28,6 +30,22 @@ func TestFewReachableMembersCarryTheLoadOfTheirGroup(t *testing.T) {
 	}
 }
 
+// silentGroupSeed is the only seed up to 94 of few_reachable_members_symmetric whose preload fails.
+const silentGroupSeed = 80
+
+func TestKnownBugNewGroupBehindSymmetricNATGivesNoVotes(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	loaded, err := scenario.Load("testdata/overload/few_reachable_members_symmetric.toml")
+	require.NoError(t, err)
+	loaded.Seed = silentGroupSeed
+	backend := simulate.New(simulate.Options{})
+	_, err = driver.Run(t.Context(), loaded, backend, driver.Options{Directory: t.TempDir()})
+	knownbug.ExpectFailure(t, "preload: .* 0 usable votes", func(t require.TestingT) { require.NoError(t, err) }, func() {
+		require.Empty(t, backend.Findings().Violation)
+	})
+}
+
 // countReachableMembers runs only the genesis of few_reachable_members_symmetric.
 func countReachableMembers(t *testing.T, seed uint64) int {
 	result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed, s.Warmup, s.Duration = seed, 0, time.Second })
@@ -43,7 +61,7 @@ func TestKnownBugRelaysLimitTheWritesOfAGroupWithoutReachableMembers(t *testing.
 	seenCounts := map[int]bool{}
 	for seed := uint64(1); !seenCounts[0] || !seenCounts[1]; seed++ {
 		require.LessOrEqual(t, seed, uint64(maxSeed), "the seeds lack a group with no or with one reachable member")
-		if seenCounts[1] && seed > minSeedCount && countReachableMembers(t, seed) > 0 {
+		if seed == silentGroupSeed || seenCounts[1] && seed > minSeedCount && countReachableMembers(t, seed) > 0 {
 			continue
 		}
 		result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed = seed })
