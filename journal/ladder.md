@@ -63,3 +63,9 @@ That partition ended 30 to 40 s before the last minute, whose p99 must be under 
 Through the write path, the preload of 1,000 peers had saved about half of the records after 560 s, and we ended that run. The machines were saturated at about one record for each datagram and commit.
 The same load [overloads older builds too](pauses-by-outcome.md). With `--seed-stores`, each member signs the records of its range and stores them, which took 34 to 50 s.
 Every member then starts with every record, and the run no longer tests bulk writes.
+
+## The production promise check
+
+It **failed** near 55676ccf, with groups of 64 on five cores of a busy machine, on tmpfs. 350 of 178,691 operations were "unavailable" with at most f faulty members, and the checker found no other kind of violation.
+The ten that it printed began 98 to 100 s into the turnover of members, and waited for 30 s while one range went from epoch 0.2 through a recovery to 1.4. We did not trace that.
+An [earlier run](fast-recovery.md#the-production-promise-check) had two such reads. All later faults healed within the limit of 60 s, the slowest after 53 s.
