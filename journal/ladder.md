@@ -66,6 +66,6 @@ Every member then starts with every record, and the run no longer tests bulk wri
 
 ## The production promise check
 
-It **failed** near 55676ccf, with groups of 64 on five cores of a busy machine, on tmpfs. 350 of 178,691 operations were "unavailable" with at most f faulty members, and the checker found no other kind of violation.
+It **failed** at 55676ccf, with groups of 64 on five cores of a busy machine, on tmpfs. 350 of 178,691 operations were "unavailable" with at most f faulty members, and the checker found no other kind of violation.
 The ten that it printed began 98 to 100 s into the turnover of members, and waited for 30 s while one range went from epoch 0.2 through a recovery to 1.4. We did not trace that.
 An [earlier run](fast-recovery.md#the-production-promise-check) had two such reads. All later faults healed within the limit of 60 s, the slowest after 53 s.
