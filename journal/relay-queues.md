@@ -60,5 +60,5 @@ My wrong guess was that the load exceeded all three uplinks, so that only fewer 
 A relay reports the wait of the datagram's own flow, so a flood by another sender moves no caller. The report reaches only the receiver, so traffic in one direction does not move.
 A dead relay reports no queue, and would attract all calls; it gets one trial a second. With three slow relays and a dead one, 355 of 400 calls succeed, against 172 before.
 
-**Open.** Without a reachable member, 15% of the writes time out (seed 94, the first such seed that completes).
+**Open.** Without a reachable member, 18% of the writes time out (seed 94, the first such seed that completes).
 On seed 80, the preload gets no vote for over 10 minutes, with and without these changes. The supervisor creates that ring before the peers behind NAT have relays. That this leaves the group without any is a guess.
