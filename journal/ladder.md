@@ -69,3 +69,12 @@ Every member then starts with every record, and the run no longer tests bulk wri
 It **failed** at 55676ccf, with groups of 64 on five cores of a busy machine, on tmpfs. 350 of 178,691 operations were "unavailable" with at most f faulty members, and the checker found no other kind of violation.
 The ten that it printed began 98 to 100 s into the turnover of members, and waited for 30 s while one range went from epoch 0.2 through a recovery to 1.4. We did not trace that.
 An [earlier run](fast-recovery.md#the-production-promise-check) had two such reads. All later faults healed within the limit of 60 s, the slowest after 53 s.
+
+## Failures of CI
+
+Two tests failed at bcce72ad, and neither is traced. Both had passed at 22aad243.
+
+| Test | Failure |
+|---|---|
+| `TestKnownBugFloodFromManyAddressesDisplacesReads` | 6 of 10 reads fail, and the bound is 5. It is simulated, and the only product change between the two commits restored the [paths to silent peers](healed-partition.md) |
+| `TestConditionalWritesOfTwoExternalSignersLoseNoUpdate` | In one round on real sockets, one writer succeeded and the other got 503, where the test expects 409 or 412 |
