@@ -104,3 +104,15 @@ p99 was 1,450 ms when calm and 2,610 ms from the supervisor's outage on. It was 
 ## After hedged reads and background copies
 
 The question for the third run: does the tail that [fell with 2,000 peers](ladder.md) also fall in a ring of 256 groups, where most lookups need a route, and does the load still rise after the first 270 s of the storm?
+
+The product is that of 22aad243, with the uncapped `partial_writes`, [seeded stores](ladder.md#seeded-stores) and the whole storm of 600 s. **These machines were the slowest draw:** a signature check took 88 µs instead of 67,
+and the host withheld 10 to 16% of a core instead of 4 to 7%. From outside, the median machine was 85% busy about 290 s into the storm. The shares are from 100 of the 499 machines.
+
+| Phase | Limit, s | 50%; 90%; last machine, s | Peers computing | Peers sending and writing | Network and runner | Stolen | Awaiting the disk | Idle, and for what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Genesis | 90 | 126; 128; 128 | 7 | 5 | 23 | 15 | 0 | 50: the schedule of starts | More work: 60% more datagrams |
+| Seeding | | 60; 82; 103 | 37 | 10 | 24 | 10 | 0 | 19: other machines | No idle time; we did not count their slots |
+| First two calm minutes | | | 17 | 7 | 28 | 10 | 1 | 37: no work | |
+| Their busiest tenth | | | 19 | 6 | 36 | **29** | 0 | 10 | Slower machines: the host withholds three times as much |
+| Last two minutes of the storm | | | 27 | 9 | 33 | 14 | 0 | 18: no work | |
+| Their busiest tenth | | | 26 | 8 | 34 | **30** | 0 | **2** | The same |
