@@ -116,3 +116,25 @@ and the host withheld 10 to 16% of a core instead of 4 to 7%. From outside, the 
 | Their busiest tenth | | | 19 | 6 | 36 | **29** | 0 | 10 | Slower machines: the host withholds three times as much |
 | Last two minutes of the storm | | | 27 | 9 | 33 | 14 | 0 | 18: no work | |
 | Their busiest tenth | | | 26 | 8 | 34 | **30** | 0 | **2** | The same |
+
+**The run failed** ([report](../reports/full-size/25000-whole-storm.json)). No answer was forged or rolled back, and 99.69% of the lookups were answered.
+
+- **The checker counts 560 writes as lost, because the audit could not read them.** On the one machine that we inspected, every failed audit read was "unavailable", and in range `01000111*`. 560 is about one range's share of the audit.
+  We did not inspect the disks, and do not know why that range stopped.
+- Range `00010010*` was unavailable for about 45 s at the end of the storm. The ring had one recovery, and only 82 of its 256 groups were full at the end.
+- 177 lookups had no result. One process took no turn for 60 s and was ended; its machine was also paused by the host. The largest peer had 177 MB.
+
+| Lookups, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries | Logins among them, % |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Typical | 159 | 567 | 28 | 1 | 535 | 0 | 0 |
+| Slowest 1%, mean of the traced ones | 218 | 5,680 | 216 | 266 | 2,743 | 2,455 | 31 |
+
+| Minute | p50 / p99, ms | Reads | Copies | Routing | Membership, pings and summaries | All datagrams per peer-second | Median machine busy, % |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 502 / 1,730 | 8.6 | 1.3 | 0.6 | 1.7 | 13.9 | 63 |
+| 7 | 587 / 2,990 | 10.1 | 5.0 | 1.0 | 3.5 | 22.3 | 75 |
+| 12 | 659 / 4,990 | 11.8 | 7.1 | 1.6 | 5.0 | 28.9 | 81 |
+
+In minute 7 the second run had 25.8 datagrams and 4,150 ms, on faster machines. But **the load rises until the storm ends**, and reads grow by 40% with it. In the storm, 58% of the slowest lookups began on a machine that was over 90% busy,
+and 39% were logins. So the tail of [2,000 peers on half-idle machines](ladder.md#the-storm) did not predict this one.
+Next: trace the stopped range, make groups that are low on members refill sooner, and stop reads from racing a second leader under general overload.
