@@ -120,9 +120,9 @@ and the host withheld 10 to 16% of a core instead of 4 to 7%. From outside, the 
 **The run failed** ([report](../reports/full-size/25000-whole-storm.json)). No answer was forged or rolled back, and 99.69% of the lookups were answered.
 
 - **The checker counts 560 writes as lost, because the audit could not read them.** On the one machine that we inspected, every failed audit read was "unavailable", and in range `01000111*`. 560 is about one range's share of the audit.
-  We did not inspect the disks, and do not know why that range stopped.
+  That range had served until the measurement ended, 90 s after the storm, and was still silent 135 s later. We did not inspect the disks, and do not know why it stopped.
 - Range `00010010*` was unavailable for about 45 s at the end of the storm. The ring had one recovery, and only 82 of its 256 groups were full at the end.
-- 177 lookups had no result. One process took no turn for 60 s and was ended; its machine was also paused by the host. The largest peer had 177 MB.
+- 177 lookups had no result. One process took no turn for 60 s and was ended; its machine also paused for 3 s. The largest peer had 177 MB.
 
 | Lookups, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries | Logins among them, % |
 |---|--:|--:|--:|--:|--:|--:|--:|
