@@ -4,7 +4,7 @@
 
 In `one_core.toml`, 30% of 256 peers on one core are suspended from 60 to 100 s. Each range holds about 6 MB. The groups evicted those members, or were recovered,
 20 to 35 s into the outage. The members then returned with all their data, and had no vote, while about 80 learners copied for another minute or two.
-The [45 s wait](../internal/membership/group/report.go) did not apply, because over half of the slack was gone.
+The 45 s wait did not apply, because over half of the slack was gone.
 
 A new member is worth no more than a silent one until it has copied the range. So an early eviction gains little, and gives up the chance of a return.
 

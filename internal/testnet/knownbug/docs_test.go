@@ -12,7 +12,7 @@ import (
 )
 
 // A test that calls this package through a helper must have the prefix TestKnownBug.
-func TestReadmeNamesExactlyTheExpectedFailures(t *testing.T) {
+func TestDocsNameExactlyTheExpectedFailures(t *testing.T) {
 	repository, namePattern := os.DirFS("../../.."), regexp.MustCompile(`\bTest[A-Z]\w+`)
 	var expectedNames []string
 	require.NoError(t, fs.WalkDir(repository, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -28,7 +28,11 @@ func TestReadmeNamesExactlyTheExpectedFailures(t *testing.T) {
 		}
 		return err
 	}))
-	readme, err := fs.ReadFile(repository, "README.md")
-	require.NoError(t, err)
-	assert.ElementsMatch(t, expectedNames, namePattern.FindAllString(string(readme), -1))
+	var documentedNames []string
+	for _, path := range []string{"docs/known-issues.md", "docs/guarantees.md"} {
+		page, err := fs.ReadFile(repository, path)
+		require.NoError(t, err)
+		documentedNames = append(documentedNames, namePattern.FindAllString(string(page), -1)...)
+	}
+	assert.ElementsMatch(t, expectedNames, documentedNames)
 }
