@@ -62,7 +62,8 @@ func ParseBlobAddress(text string) (BlobAddress, error) {
 	hashText, expiryText, hasExpiry := strings.Cut(address.Name, "@")
 	var expiresAt uint64
 	if hasExpiry {
-		if expiresAt, err = strconv.ParseUint(expiryText, 10, 64); err != nil || expiresAt == 0 || expiresAt > record.MaxExpiresAt {
+		expiresAt, err = strconv.ParseUint(expiryText, 10, 64)
+		if err != nil || expiresAt == 0 || expiresAt > record.MaxExpiresAt {
 			return BlobAddress{}, fmt.Errorf("%w: expiry %.40q is not Unix seconds from 1 to %d", ErrInvalid, expiryText, uint64(record.MaxExpiresAt))
 		}
 	}

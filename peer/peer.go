@@ -65,7 +65,8 @@ type Peer struct {
 // Start starts a peer. It does not wait for the network: the peer registers in the background,
 // and its client works without that.
 func Start(network *pollen.Network, options Options) (_ *Peer, err error) {
-	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
+	options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory)
+	if err != nil {
 		return nil, fmt.Errorf("start peer: %w", err)
 	}
 	d, err := daemon.Start(daemon.Options{

@@ -3,10 +3,10 @@
  * range before it while its newcomers still copy. Its members run the agreement on their successor, but sign an order
  * statement in place of each precommit until a quorum is ready. A quorum of those from one round is the order.
  *
- * A value is one of two rival orders, or a successor without an order. The arbiter may be recovered again, by one plan that
+ * A value is one of two conflicting orders, or a successor without an order. The arbiter may be recovered again, by one plan that
  * carries any of them. Members are counted by the latest round in which they have signed. The colluder signs everything.
  *
- * Checked: no two rival orders are certified; each decided or recovered successor of the arbiter carries the certified
+ * Checked: no two conflicting orders are certified; each decided or recovered successor of the arbiter carries the certified
  * order; and no successor is decided before a quorum is ready, so the handoff counts no incomplete member.
  */
 #define HONEST_COUNT 6

@@ -2,7 +2,7 @@
  * One range of seven members (quorum 5, majority 4), and two orderers that share no state. Each configuration names one.
  *
  *   X is active and names orderer 1.   Y is its ordinary successor, and names orderer 1 or 2.
- *   A and B are rival recoveries of X. C replaces X and Y.   D replaces Y.
+ *   A and B are conflicting recoveries of X. C replaces X and Y.   D replaces Y.
  *   F replaces X and A.                G replaces A.         H replaces Y and C.
  *
  * A plan is ordered once every orderer that one of its predecessors names has accepted it. So C and H may need both:

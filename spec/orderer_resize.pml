@@ -5,7 +5,7 @@
  * A plan for the lower half alone is ordered by the upper half, which is its arbiter. So the lower half has two
  * orderers, and only the state of the upper half connects them.
  *
- * The model takes two results of recovery.pml as given, and so counts no members. Promises to rival plans never exclude
+ * The model takes two results of recovery.pml as given, and so counts no members. Promises to conflicting plans never exclude
  * each other, because two majorities may share only colluders. A quorum that is frozen for a successor and a majority
  * that promises to a plan without that successor do exclude each other.
  *
@@ -18,7 +18,7 @@
 /* The parent of the split, or the result of the merge. */
 #define WHOLE 3
 #define LOWER_PLAN 4
-#define RIVAL_LOWER_PLAN 5
+#define OTHER_LOWER_PLAN 5
 #define UPPER_PLAN 6
 #define HANDOFF_PLAN 7
 #define NEXT_UPPER_PLAN 8
@@ -33,7 +33,7 @@
 #define BIT(config) (1 << (config))
 #define CONTAINS(set, config) (((set) >> (config)) & 1)
 #define PLANS (BIT(CONFIG_COUNT) - BIT(LOWER_PLAN))
-#define ONLY_LOWER (BIT(LOWER) | BIT(LOWER_PLAN) | BIT(RIVAL_LOWER_PLAN))
+#define ONLY_LOWER (BIT(LOWER) | BIT(LOWER_PLAN) | BIT(OTHER_LOWER_PLAN))
 #define ONLY_UPPER (BIT(UPPER) | BIT(NEXT_UPPER) | BIT(UPPER_PLAN) | BIT(HANDOFF_PLAN) | BIT(NEXT_UPPER_PLAN))
 #define DISJOINT(config) (CONTAINS(ONLY_LOWER, config) -> ONLY_UPPER : (CONTAINS(ONLY_UPPER, config) -> ONLY_LOWER : 0))
 
@@ -146,7 +146,7 @@ inline inherit_from(config, source) {
 active proctype run_ranges() {
 	d_step {
 		DEFINE(LOWER, ROOT, 0, NONE); DEFINE(UPPER, ROOT, 0, NONE); DEFINE(NEXT_UPPER, BIT(UPPER), ROOT, NONE);
-		DEFINE(LOWER_PLAN, BIT(LOWER), ROOT, LOWER); DEFINE(RIVAL_LOWER_PLAN, BIT(LOWER), ROOT, LOWER);
+		DEFINE(LOWER_PLAN, BIT(LOWER), ROOT, LOWER); DEFINE(OTHER_LOWER_PLAN, BIT(LOWER), ROOT, LOWER);
 		DEFINE(UPPER_PLAN, BIT(UPPER), ROOT, UPPER); DEFINE(HANDOFF_PLAN, BIT(UPPER) | BIT(NEXT_UPPER), ROOT, UPPER);
 		DEFINE(NEXT_UPPER_PLAN, BIT(NEXT_UPPER), BIT(UPPER) | ROOT, NEXT_UPPER);
 #ifdef MERGE
@@ -191,7 +191,7 @@ end:	do
 	:: d_step { CONTAINS(decided, NEXT_UPPER) -> hand_over(NEXT_UPPER) }
 	:: d_step { CONTAINS(handed & ~serving, NEXT_UPPER) -> start_serving(NEXT_UPPER) }
 	:: d_step { GIVES_ORDER(NEXT_UPPER) && inner_order[NEXT_UPPER] == LOWER_PLAN -> decided = decided | BIT(LOWER_PLAN) }
-	ARBITRATE(UPPER_PLAN, RIVAL_LOWER_PLAN) ARBITRATE(HANDOFF_PLAN, RIVAL_LOWER_PLAN) ARBITRATE(NEXT_UPPER_PLAN, RIVAL_LOWER_PLAN)
-	PROVE(LOWER_PLAN) PROVE(RIVAL_LOWER_PLAN)
+	ARBITRATE(UPPER_PLAN, OTHER_LOWER_PLAN) ARBITRATE(HANDOFF_PLAN, OTHER_LOWER_PLAN) ARBITRATE(NEXT_UPPER_PLAN, OTHER_LOWER_PLAN)
+	PROVE(LOWER_PLAN) PROVE(OTHER_LOWER_PLAN)
 	od
 }

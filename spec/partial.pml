@@ -7,7 +7,7 @@
  * ORDINARY_HANDOFF is an active successor of an agreement. Joint acknowledgements in its predecessor may have
  * saved the new record, so that takes no complete vote, and a member may still be pruning for the checkpoint.
  *
- * Checked: no read misses either saved record, no rival of the old record is saved, and the sources of
+ * Checked: no read misses either saved record, no record that conflicts with the old one is saved, and the sources of
  * the next handoff, or of a catch-up, hold the new one.
  */
 #define HONEST 31
@@ -59,7 +59,7 @@ end:	do
 #ifdef WEAK_PARTIAL_VOTER_DISCARDS
 	:: d_step { has(voters & ~complete); remove(holders) }
 #endif
-	/* Members without the old record vote for its absence, and acknowledge a rival with its sequence. */
+	/* Members without the old record vote for its absence, and acknowledge another record with its sequence. */
 	:: assert(!can_decide(~complete))
 	:: assert(!is_saved || !can_decide(~holders) && count_votes(frozen & ~snapshot_holders) < QUORUM)
 	/* A restarted member that has the old record catches up from any quorum of voters. */

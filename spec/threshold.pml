@@ -1,7 +1,7 @@
 /*
  * The number of promises in an order, for a group of ten (quorum 7, majority 6,
  * f = 3). With s promises the group has s - f - 1 colluders, who sign everything. Each honest member
- * may acknowledge a write, and then promise to this order or to a rival.
+ * may acknowledge a write, and then promise to this order or to a conflicting one.
  *
  * Checked for s from f + 1 to a majority: a proven order has an honest source for a saved write, and
  * leaves no quorum behind, and its smallest successor tolerates the colluders, until a list says that the network is smaller.
@@ -40,7 +40,7 @@ byte threshold, colluder_count;
 /* ready_count honest survivors have merged all sources, and late_source_count of them have been merged by a newcomer. */
 byte ready_count, late_source_count;
 /* The counts are of honest members. A holder has acknowledged the write. */
-byte open_count, open_holder_count, promise_count, promised_holder_count, rival_count;
+byte open_count, open_holder_count, promise_count, promised_holder_count, other_order_count;
 
 active proctype group() {
 #if defined(LATE)
@@ -61,14 +61,14 @@ active proctype group() {
 end:	do
 	:: d_step { open_count > 0 -> open_count--; open_holder_count++ }
 	:: d_step { open_count > 0 -> open_count--; promise_count++ }
-	:: d_step { open_count > 0 -> open_count--; rival_count++ }
+	:: d_step { open_count > 0 -> open_count--; other_order_count++ }
 	:: d_step { open_holder_count > 0 -> open_holder_count--; promise_count++; promised_holder_count++ }
 	:: d_step {
 		promise_count + colluder_count >= threshold ->
 		assert(promised_holder_count > 0 || open_holder_count + colluder_count < QUORUM);
 		assert(SIZE - promise_count < QUORUM);
 #ifdef AUTOMATIC
-		assert(rival_count + colluder_count < MAJORITY)
+		assert(other_order_count + colluder_count < MAJORITY)
 #endif
 	}
 #ifdef LATE

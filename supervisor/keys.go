@@ -189,7 +189,8 @@ func (e *NetworkEditor) checkFirstSupervisor(file *netfile.File) error {
 // openReplacement is openWithKeys, and also returns the key that awaits ActivateKey, or nil. It completes an ActivateKey
 // that was interrupted after it had written the network file.
 func (e *NetworkEditor) openReplacement() (file *netfile.File, pending *identity.Key, err error) {
-	if file, err = e.openWithKeys(); err != nil {
+	file, err = e.openWithKeys()
+	if err != nil {
 		return nil, nil, err
 	}
 	pending, err = keyfile.Load(filepath.Join(e.DataDirectory, nextKeyFileName))
@@ -241,7 +242,8 @@ func removeKey(keys []string, removed string) []string {
 // open completes the paths of e and reads the network file, with the newer update and resets that the supervisor has received.
 // Each supervisor has its own copy of the file, and signing an outdated one would bring revoked keys back.
 func (e *NetworkEditor) open() (_ *netfile.File, err error) {
-	if e.DataDirectory, err = fileio.ResolvePath(e.DataDirectory); err != nil {
+	e.DataDirectory, err = fileio.ResolvePath(e.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	e.RootKeyFile = cmp.Or(e.RootKeyFile, filepath.Join(e.DataDirectory, RootKeyFileName))

@@ -70,7 +70,8 @@ type Supervisor struct {
 
 // Start starts the supervisor of network.
 func Start(network *pollen.Network, options Options) (_ *Supervisor, err error) {
-	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
+	options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory)
+	if err != nil {
 		return nil, fmt.Errorf("start supervisor: %w", err)
 	}
 	resolved := (*netfile.Resolved)(network)

@@ -26,7 +26,8 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	}
 	directory := c.Directory
 	if directory == "" {
-		if directory, err = os.MkdirTemp("", "pollen-demo-"); err != nil {
+		directory, err = os.MkdirTemp("", "pollen-demo-")
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()

@@ -45,7 +45,8 @@ func runProgram(arguments []string) (exitCode int) {
 		return exitUsage
 	}
 	// The provider runs only for a command that takes a context, so the others die at a signal.
-	if err = invocation.BindSingletonProvider(notifyInterrupt); err == nil {
+	err = invocation.BindSingletonProvider(notifyInterrupt)
+	if err == nil {
 		err = invocation.Run()
 	}
 	if errors.Is(err, context.Canceled) {

@@ -49,8 +49,8 @@ func callAPI(t *testing.T, p localnet.Process, method, path, body string) (strin
 	return string(data), err == nil && response.StatusCode == http.StatusOK
 }
 
-// saveGreeting saves "hello" through p and returns the address of the record.
-func saveGreeting(t *testing.T, p localnet.Process) string {
+// saveTestRecord saves "hello" through p and returns the address of the record.
+func saveTestRecord(t *testing.T, p localnet.Process) string {
 	t.Helper()
 	body, isSaved := callAPI(t, p, http.MethodPut, "/v1/records/self/greeting", "hello")
 	require.True(t, isSaved, body)
@@ -79,7 +79,7 @@ func TestRecordedCommandRestartsAPeerAndDownFindsIt(t *testing.T) {
 	directory := t.TempDir()
 	processes := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4")
 	require.Len(t, processes, 9)
-	address := saveGreeting(t, processes[1])
+	address := saveTestRecord(t, processes[1])
 	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, "up", "--dir", directory, "--peers", "8"), "are running")
 
 	target := processes[2]
@@ -103,7 +103,7 @@ func TestUpRestartsAStoppedNetworkWithItsRecords(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
 	directory := t.TempDir()
-	address := saveGreeting(t, startLocalNetwork(t, directory, "--peers", "1")[1])
+	address := saveTestRecord(t, startLocalNetwork(t, directory, "--peers", "1")[1])
 	runAndExpect(t, 0, testnetPath, "down", "--dir", directory)
 	assert.Contains(t, runAndExpect(t, exitFailure, testnetPath, "up", "--dir", directory, "--peers", "2"), "network of 1 peers")
 	startLocalNetwork(t, directory, "--peers", "1")
@@ -127,7 +127,7 @@ func TestLocalNetworkIsResetWithTheRootKeyInItsSupervisorDirectory(t *testing.T)
 	t.Parallel()
 	directory := t.TempDir()
 	processes, networkFile := startLocalNetwork(t, directory, "--peers", "8", "--group-size", "4"), filepath.Join(directory, localnet.NetworkFileName)
-	address := saveGreeting(t, processes[1])
+	address := saveTestRecord(t, processes[1])
 	output := runAndExpect(t, 0, pollenPath, "ring", "reset", "*", "--network", networkFile, "--data-dir", processes[0].DataDirectory)
 	assert.Contains(t, output, "no saved write is lost")
 	body, _ := callAPI(t, processes[2], http.MethodGet, "/v1/records/"+address, "")
@@ -164,7 +164,7 @@ func TestSupervisorsAreAddedAndRemovedInARunningNetwork(t *testing.T) {
 	require.NoError(t, added.Start())
 	t.Cleanup(func() { _ = added.Wait() })
 	waitForStatus(`(Supervisor +\S+: running.*\n){2}Supervisor +` + address + `: running`)
-	saveGreeting(t, peer)
+	saveTestRecord(t, peer)
 }
 
 func TestProbeAndMetricsShowAnOutageToAnotherMachine(t *testing.T) {

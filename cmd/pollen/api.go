@@ -15,7 +15,8 @@ func (f directoryFlags) findEndpoint(role string) (httpapi.Endpoint, error) {
 	directory := f.DataDir
 	if directory == "" {
 		var err error
-		if _, directory, err = f.locate(role); err != nil {
+		_, directory, err = f.locate(role)
+		if err != nil {
 			return httpapi.Endpoint{}, err
 		}
 	}

@@ -45,7 +45,8 @@ func (c *commandLine) BeforeResolve(command *kong.Context) error {
 	}
 	file := &configFile{path: path, values: map[string]string{}}
 	var table map[string]any
-	if err = fileio.DecodeTOML(data, &table); err == nil {
+	err = fileio.DecodeTOML(data, &table)
+	if err == nil {
 		err = file.addTable("", table, command.Model.Node)
 	}
 	if err != nil {

@@ -95,7 +95,8 @@ func (c *peerCommand) Run(ctx context.Context) error {
 		Logger: logger, ClientOnly: c.Role != peerRole,
 	}
 	if c.Key != "" {
-		if options.APIKey, err = loadKey(c.Key); err != nil {
+		options.APIKey, err = loadKey(c.Key)
+		if err != nil {
 			return err
 		}
 	}

@@ -63,7 +63,8 @@ func (c *probeCommand) Run(ctx context.Context) (err error) {
 	}
 	var clients [2]*daemon.Daemon
 	for index := range clients {
-		if clients[index], err = daemon.Start(buildOperatorOptions(network)); err != nil {
+		clients[index], err = daemon.Start(buildOperatorOptions(network))
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, clients[index].Close()) }()

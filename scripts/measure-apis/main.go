@@ -112,11 +112,13 @@ type device struct {
 
 func startDevice(networkFile string, key *pollen.Key, uploadLimit int) (d *device, err error) {
 	d = &device{key: key, networkFile: networkFile, uploadLimit: uploadLimit}
-	if d.directory, err = os.MkdirTemp("", "measure-apis-"); err != nil {
+	d.directory, err = os.MkdirTemp("", "measure-apis-")
+	if err != nil {
 		return nil, err
 	}
 	d.network, err = pollen.LoadNetwork(networkFile)
-	if err = errors.Join(err, key.Save(filepath.Join(d.directory, "owner.key"))); err != nil {
+	err = errors.Join(err, key.Save(filepath.Join(d.directory, "owner.key")))
+	if err != nil {
 		return nil, err
 	}
 	options := peer.Options{DataDirectory: d.directory, APIAddress: "127.0.0.1:0", UploadLimit: uploadLimit, ClientOnly: true}
@@ -134,7 +136,8 @@ func (d *device) preload(ctx context.Context, r row) (addresses []pollen.Address
 	records := make([]*pollen.Record, r.batchSize)
 	for index := range records {
 		draft := pollen.Record{Name: fmt.Sprint(r, index), Sequence: 1, Value: bytes.Repeat([]byte("x"), r.valueSize)}
-		if records[index], err = d.key.Sign(d.network, draft); err != nil {
+		records[index], err = d.key.Sign(d.network, draft)
+		if err != nil {
 			return nil, err
 		}
 		addresses = append(addresses, records[index].Address())

@@ -1,4 +1,4 @@
-// Package layout_test checks the direction of the imports between the areas under internal.
+// Package layout_test checks the direction of the imports between the areas under internal, and one rule of style.
 package layout_test
 
 import (

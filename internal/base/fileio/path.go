@@ -49,7 +49,8 @@ func followLinks(path string) (string, error) {
 		if errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode()&fs.ModeSymlink == 0 {
 			return resolved, nil
 		}
-		if path, err = os.Readlink(resolved); err != nil {
+		path, err = os.Readlink(resolved)
+		if err != nil {
 			return "", err
 		}
 		if !filepath.IsAbs(path) {

@@ -135,9 +135,9 @@ func (r *Read) HasQueried() bool { return r.hot != nil }
 // IsFallback reports whether aggregators have failed to answer r in time.
 func (r *Read) IsFallback() bool { return r.hot != nil && r.client.env.Now() >= r.fallbackAt }
 
-// SparesMembers reports whether the read should send nothing to the members, because most that have
+// AvoidsMembers reports whether the read should send nothing to the members, because most that have
 // answered shed it.
-func (r *Read) SparesMembers() bool {
+func (r *Read) AvoidsMembers() bool {
 	return len(r.hinters) > 1 && len(r.hinters) > r.reader.CountVotes() && !r.IsFallback()
 }
 

@@ -96,7 +96,7 @@ func (w *keyWrite) checkBase(base GetResult, highest *record.Record) {
 		extraStep = min(uint64(firstForcedStep)<<min(state.deferralCount-maxDeferralCount, 8), maxForcedStep)
 	}
 	switch {
-	case w.last.owner == nil && w.isOutranked(base.Record, highest):
+	case w.last.owner == nil && w.isSuperseded(base.Record, highest):
 		w.queue.finishWrite(newSupersededError(&w.last.draft, highest))
 	case w.awaitsReservation(baseVersion, highest) || defers && isNew && seen != baseVersion:
 		w.backOff()
@@ -107,9 +107,9 @@ func (w *keyWrite) checkBase(base GetResult, highest *record.Record) {
 	}
 }
 
-// isOutranked reports whether the record, which was signed elsewhere, can no longer get its fence accepted. An earlier
+// isSuperseded reports whether the record, which was signed elsewhere, can no longer get its fence accepted. An earlier
 // call of this client may have stored that.
-func (w *keyWrite) isOutranked(base, highest *record.Record) bool {
+func (w *keyWrite) isSuperseded(base, highest *record.Record) bool {
 	own := &w.last.draft
 	order := own.Version().Compare(getVersion(highest))
 	isForeignFence := order == 0 && highest.Role == record.RoleFence &&

@@ -203,9 +203,9 @@ func (w *keyWrite) startRound(r *round) {
 // adoptTime keeps the time of a prepare, and reports whether the record needs another expiry: its guess was wrong, or its
 // lifetime has ended meanwhile. A slow prepare alone causes no more than one repetition.
 func (w *keyWrite) adoptTime(measured timeSample) (needsNewExpiry bool) {
-	isGuess := w.time.time.IsZero()
+	isLocalTime := w.time.time.IsZero()
 	w.time = measured
-	if isGuess && !measured.time.IsZero() {
+	if isLocalTime && !measured.time.IsZero() {
 		// The record was signed before the votes.
 		earliest := measured.median.Add(-min(measured.getDuration(), maxTimeVoteAge))
 		tolerance := maxExpiryError + measured.median.EstimateDeviation()

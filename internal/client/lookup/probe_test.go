@@ -52,7 +52,7 @@ func startFailingRange(t *testing.T) (c *static.Cluster, members []*static.Peer,
 	return c, members, reader
 }
 
-func resumeBareQuorum(members []*static.Peer) {
+func resumeMinimalQuorum(members []*static.Peer) {
 	for _, member := range members[5:8] {
 		member.Resume()
 	}
@@ -64,7 +64,7 @@ func TestReadOfAFailingRangeRequestsOneValueAfterItsQuorum(t *testing.T) {
 	c.StoreRecord(saved, members)
 	require.ErrorIs(t, c.Get(reader, saved.Key()).Err, lookup.ErrUnavailable)
 	require.Zero(t, static.CountSent(members, "record_vote_reply"))
-	resumeBareQuorum(members)
+	resumeMinimalQuorum(members)
 	c.RequireRecord(reader, saved)
 	require.EqualValues(t, 1, static.CountSent(members, "record_vote_reply"))
 }
@@ -75,7 +75,7 @@ func TestReadOfAFailingRangeFetchesTheRecordThatItsBareQuorumNeeds(t *testing.T)
 		newer := c.SignValue("saved", 2)
 		c.StoreRecord(c.SignValue("saved", 1), members)
 		c.StoreRecord(newer, members[5:5+newerCount])
-		resumeBareQuorum(members)
+		resumeMinimalQuorum(members)
 		c.RequireRecord(reader, newer)
 	}
 }

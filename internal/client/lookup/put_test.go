@@ -127,13 +127,13 @@ func TestErrorOfTheWinningWriteSaysThatItMayTakeEffect(t *testing.T) {
 		}
 		require.True(t, c.RunUntil(2*time.Second, func() bool { return len(errs) == 2 }))
 		slices.SortFunc(records, compareVersions)
-		switch supersededErr, prevailingErr := errs[records[0]], errs[records[1]]; {
+		switch supersededErr, winnerErr := errs[records[0]], errs[records[1]]; {
 		case sequenceGap > 0:
-			require.NoError(t, prevailingErr)
-		case prevailingErr == nil:
+			require.NoError(t, winnerErr)
+		case winnerErr == nil:
 			require.ErrorIs(t, supersededErr, lookup.ErrSuperseded, "two records of one sequence were saved")
 		default:
-			require.ErrorIs(t, prevailingErr, lookup.ErrOutcomeUnknown)
+			require.ErrorIs(t, winnerErr, lookup.ErrOutcomeUnknown)
 		}
 	}
 }

@@ -191,7 +191,7 @@ func (r *read) Evaluate() bool {
 	}
 	r.call.FetchValue(&r.held)
 	// The check, or the fallback from the aggregators, advances the call later.
-	return r.isCheckingExpiry() || r.hot.SparesMembers()
+	return r.isCheckingExpiry() || r.hot.AvoidsMembers()
 }
 
 // decide applies the read rule to votes. If that ends the read, it runs stop and returns true.

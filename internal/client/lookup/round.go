@@ -20,7 +20,7 @@ const minWriteLatency = 30 * time.Millisecond
 
 // The results of a round that its owner handles. They never reach the application.
 var (
-	// errContested says that roundResult.rival keeps a quorum from accepting the entry at roundResult.index.
+	// errContested says that roundResult.conflicting keeps a quorum from accepting the entry at roundResult.index.
 	errContested = errors.New("contested")
 	// errEarlierEra says that the entry at roundResult.index is of an era before roundResult.config.
 	errEarlierEra = errors.New("earlier era")
@@ -46,7 +46,7 @@ type round struct {
 	solver solver
 	// conflicting is the highest verified one that a member has attached, and base the highest record below a fence.
 	conflicting, base *record.Record
-	// contested is set, in the contestedRound of the call, to the tally in which a quorum holds nothing above rival.
+	// contested is set, in the contestedRound of the call, to the tally in which a quorum holds nothing above r.conflicting.
 	contested      *collection.Tally
 	contestedRound int
 	// startedAt precedes every vote, and expectedLatency is Client.writeLatency at that time.
@@ -163,7 +163,7 @@ func (r *round) listAccepting(t *collection.Tally) ring.Slots {
 	return t.ListAccepting(r.write.Base)
 }
 
-// listExplained returns the members that have acknowledged the only entry, and hold nothing above it and rival.
+// listExplained returns the members that have acknowledged the only entry, and hold nothing above it and r.conflicting.
 func (r *round) listExplained(t *collection.Tally) ring.Slots {
 	own, conflicting := r.write.Records[0].Version(), r.conflicting.Version()
 	return t.ListAcknowledging(func(vote *message.Vote) bool {

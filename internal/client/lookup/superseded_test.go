@@ -80,7 +80,7 @@ func TestTwoRecordsWithOneSequenceAreNeverBothSaved(t *testing.T) {
 	}
 }
 
-func TestRivalOfASavedRecordIsNotSentAndBlocksNoOtherRecord(t *testing.T) {
+func TestConflictingVersionOfASavedRecordIsNotSentAndBlocksNoOtherRecord(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(4)
 	writer := c.AddReader(c.StartGroup("*", 1, members))

@@ -112,7 +112,8 @@ func (w *watch) startRead() {
 	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
 		w.set.countOutcome(w.readRange, result.Err == nil)
 		w.set.endRead(w)
-		switch isAccepted := w.evaluateResult(result, isConfirmed); {
+		isAccepted := w.evaluateResult(result, isConfirmed)
+		switch {
 		case isAccepted:
 			for _, l := range listeners {
 				l.hasRead = true

@@ -143,7 +143,7 @@ func (s *Supervisor) recordHealth(g *group, p *healthProbe, diagnosis Diagnosis)
 		if isRequestDeclined {
 			orderers = g.declinedOrderers
 		}
-		diagnosis.NextStep = cmp.Or(s.adviseOnOrderers(g, p, orderers), diagnosis.NextStep)
+		diagnosis.NextStep = cmp.Or(s.suggestOrdererStep(g, p, orderers), diagnosis.NextStep)
 	}
 	switch {
 	case diagnosis.isOutage() && !h.isInOutage():

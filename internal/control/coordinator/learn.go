@@ -109,7 +109,8 @@ func (s *Supervisor) verifyAndLearn(offload env.Offload, request *rpc.Request, p
 	var err error
 	var certified *ring.Config
 	verify := func() {
-		if err = cmp.Or(trimmed, proof).VerifySignatures(&network); err != nil && trimmed != nil {
+		err = cmp.Or(trimmed, proof).VerifySignatures(&network)
+		if err != nil && trimmed != nil {
 			certified = trimmed.FindLastCertified(&network)
 		}
 	}

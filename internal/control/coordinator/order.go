@@ -75,7 +75,7 @@ func computeThresholdOffset(stalled *ring.Config, plan *ring.Succession, thresho
 func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, threshold int, onDone func(ring.Ref, error)) {
 	g.recoveryOrderedAt = s.env.Now()
 	stalled := request.Stalled.Config()
-	s.consentToRecovery(request, func(plan *ring.Succession, err error) {
+	s.authorizeRecovery(request, func(plan *ring.Succession, err error) {
 		if err != nil {
 			onDone(ring.Ref{}, err)
 			return
@@ -101,9 +101,9 @@ func (s *Supervisor) orderRecovery(g *group, request *ring.RecoveryRequest, thre
 	})
 }
 
-// consentToRecovery passes the plan to order for request to onDone. If that needs the supervisor's consent, it is
+// authorizeRecovery passes the plan to order for request to onDone. If that needs the supervisor's consent, it is
 // durable.
-func (s *Supervisor) consentToRecovery(request *ring.RecoveryRequest, onDone func(*ring.Succession, error)) {
+func (s *Supervisor) authorizeRecovery(request *ring.RecoveryRequest, onDone func(*ring.Succession, error)) {
 	plan, err := &request.Succession, error(nil)
 	if plan.Orderers().IncludesSupervisor() {
 		plan, err = s.chooseRecovery(request)

@@ -143,9 +143,9 @@ func (s *Supervisor) checkOrderers(orderers ring.Orderers) error {
 	}
 }
 
-// adviseOnOrderers returns the operator's next step if orderers cannot recover g from the members that have answered p.
+// suggestOrdererStep returns the operator's next step if orderers cannot recover g from the members that have answered p.
 // Otherwise it returns "".
-func (s *Supervisor) adviseOnOrderers(g *group, p *healthProbe, orderers ring.Orderers) string {
+func (s *Supervisor) suggestOrdererStep(g *group, p *healthProbe, orderers ring.Orderers) string {
 	const format = "No recovery is automatic: %v. Restart the missing peers, or rule out a partition and run: pollen ring %s"
 	arbiter := s.findArbiter(g.prefix())
 	switch err := s.checkOrderers(orderers); {

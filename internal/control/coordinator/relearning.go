@@ -21,8 +21,8 @@ type relearning struct {
 // each message carries its sender's number of resets. A store without a ring may have been left for a copy that has
 // one. No loader waits for a supervisor that was removed.
 func (s *Supervisor) grantWriteLease() message.WriteLeaseReply {
-	knowsResets := s.relearning == nil && !s.genesis.isAllowed || s.hasResetWholeRing
-	return message.WriteLeaseReply{IsGranted: knowsResets && s.getIndex() >= 0, LastReset: s.network.Resets.GetLastNumber()}
+	hasAllResets := s.relearning == nil && !s.genesis.isAllowed || s.hasResetWholeRing
+	return message.WriteLeaseReply{IsGranted: hasAllResets && s.getIndex() >= 0, LastReset: s.network.Resets.GetLastNumber()}
 }
 
 func (s *Supervisor) handleWriteLeaseRequest(request *rpc.Request, _ *message.WriteLeaseRequest) {

@@ -36,12 +36,12 @@ func (s *Supervisor) pollStalledHandoff(g *group, p *healthProbe) {
 		stalled.Prefix = p.config.Prefix
 		signers := &healthProbe{config: &stalled, answerCount: request.Reports.Signers.Count()}
 		g.stalledHandoff.successor = p.config.Ref
-		g.stalledHandoff.nextStep = cmp.Or(s.adviseOnOrderers(g, signers, request.Orderers()), suggestRepair(signers))
+		g.stalledHandoff.nextStep = cmp.Or(s.suggestOrdererStep(g, signers, request.Orderers()), suggestRepair(signers))
 	})
 }
 
-// adviseOnStalledHandoff replaces the advice of an outage that the latest probe of g has found.
-func (s *Supervisor) adviseOnStalledHandoff(g *group, diagnosis Diagnosis) Diagnosis {
+// addStalledHandoffAdvice replaces the advice of an outage that the latest probe of g has found.
+func (s *Supervisor) addStalledHandoffAdvice(g *group, diagnosis Diagnosis) Diagnosis {
 	hasRejectedProof := env.IsRecent(g.health.proofRejectedAt, s.env.Now(), s.network.Timing.Lease)
 	isOfThisOutage := g.stalledHandoff.successor == g.ref && g.stalledHandoff.polledAt > g.health.outageStartedAt
 	if diagnosis == g.health.diagnosis && diagnosis.isOutage() && isOfThisOutage && !hasRejectedProof {

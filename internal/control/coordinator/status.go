@@ -176,7 +176,7 @@ func (s *Supervisor) describeGroup(g *group) GroupStatus {
 		s.summarizeGroup(g)
 	}
 	status := GroupStatus{
-		Diagnosis: s.adviseOnStalledHandoff(g, s.getDiagnosis(g)), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
+		Diagnosis: s.addStalledHandoffAdvice(g, s.getDiagnosis(g)), Ref: config.Ref, Era: config.Era, Size: config.Size(), Resize: resizeNames[g.order], IsListLate: s.isListLate(g),
 		MayUseOldKey: len(s.network.PreviousSupervisorKeys) > 0 && max(g.announcedAt, g.countersignedAt) <= s.layoutChangedAt && s.isSigner(g),
 	}
 	if health := &g.health; health.isInOutage() {

@@ -252,7 +252,7 @@ func TestHandoffBetweenTwoSupervisorsIsRecoveredByBoth(t *testing.T) {
 	n.ExtraSupervisors[0].Host.Pause()
 	n.SendDecision(old, func(next *ring.Config) { next.SetOrderer(ring.Orderer{Store: second}) })
 	n.RunFor(3 * time.Minute)
-	require.Zero(t, n.FindMaxGeneration(), "the second supervisor may have ordered a rival")
+	require.Zero(t, n.FindMaxGeneration(), "the second supervisor may have given a conflicting order")
 
 	n.ExtraSupervisors[0].Host.Resume()
 	recovered := n.WaitUntilHealthy(time.Minute)[0]

@@ -203,7 +203,7 @@ func (m *Write) Digest() ring.Hash {
 	return sha256.Sum256(buffer)
 }
 
-// FindContested returns the index of the record or promise that rival contests, or -1. rival is what a member
+// FindContested returns the index of the record or promise that the entry conflicting contests, or -1. It is what a member
 // attaches to StandingContested, and need not be verified yet.
 func (m *Write) FindContested(conflicting *record.Record) int {
 	key, version := conflicting.NameKey(), conflicting.Version()

@@ -47,7 +47,7 @@ const (
 	StandingLatest Standing = iota
 	// StandingAccepted says that nothing contests the record or promise.
 	StandingAccepted
-	// StandingContested says that the member holds a rival, which it attaches. See Write.FindContested.
+	// StandingContested says that the member holds a conflicting entry, which it attaches. See Write.FindContested.
 	StandingContested
 )
 
@@ -58,7 +58,7 @@ type Vote struct {
 	Ref ring.Ref
 	// Standing is set in an acknowledgement.
 	Standing Standing
-	// Version answers a Read. In an acknowledgement it is that of the rival, or of the record below an accepted fence.
+	// Version answers a Read. In an acknowledgement it is that of the conflicting entry, or of the record below an accepted fence.
 	Version record.Version
 	// Expired is set with VoteVersion, and follows the member's clock.
 	Expired bool

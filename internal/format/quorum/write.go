@@ -12,7 +12,7 @@ func (t *Tally) ListAcknowledging(matches func(*message.Vote) bool) ring.Slots {
 	return t.selectAcknowledgements(matching&t.FilterStatus(message.VoteSaved), matching&t.FilterStatus(message.VoteJointSaved))
 }
 
-// ListAccepting returns those members of ListAcknowledging that report no rival. If the write is a fence, they hold no
+// ListAccepting returns those members of ListAcknowledging that report no conflict. If the write is a fence, they hold no
 // record above base, which is otherwise zero. The write rule needs them to be decisive.
 func (t *Tally) ListAccepting(base record.Version) ring.Slots {
 	return t.ListAcknowledging(func(vote *message.Vote) bool {
@@ -25,7 +25,7 @@ func (t *Tally) ListLatest() ring.Slots {
 	return t.ListAcknowledging(func(vote *message.Vote) bool { return vote.Standing == message.StandingLatest })
 }
 
-// ListContesting returns the members that report a rival.
+// ListContesting returns the members that report a conflict.
 func (t *Tally) ListContesting() ring.Slots {
 	return t.Filter(func(vote *message.Vote) bool { return vote.Standing == message.StandingContested })
 }

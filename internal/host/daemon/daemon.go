@@ -85,7 +85,8 @@ func Start(options Options) (*Daemon, error) {
 }
 
 func (d *Daemon) start(options Options) (err error) {
-	if options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory); err != nil {
+	options.DataDirectory, err = fileio.ResolvePath(options.DataDirectory)
+	if err != nil {
 		return err
 	}
 	updates, hostsChanged := newUpdateFile(options.DataDirectory, options.Network, d.logger), newSignal()
@@ -119,7 +120,8 @@ func (d *Daemon) start(options Options) (err error) {
 	if options.WrapTransport != nil {
 		nodeOptions.WrapTransport = func(t rpc.Transport) rpc.Transport { return options.WrapTransport(d.loop, key, t) }
 	}
-	if d.node, err = node.New(nodeOptions); err != nil {
+	d.node, err = node.New(nodeOptions)
+	if err != nil {
 		return err
 	}
 	if options.DataDirectory != "" {

@@ -54,7 +54,8 @@ func (h *host) openStore(directory string, networkID [32]byte, post func(func())
 	}
 	h.disk = disk
 	h.addRelease(disk.Close)
-	if h.store, err = store.Open(disk); err != nil {
+	h.store, err = store.Open(disk)
+	if err != nil {
 		return fmt.Errorf("open store in %s: %w; if no newer release has written it, check the disk or remove %s/ to start without it", directory, err, storeDirectoryName)
 	}
 	if h.store.IsDamaged() {

@@ -37,7 +37,8 @@ func (h *host) openLoop(socket eventloop.Socket, address, directory string, cloc
 			return err
 		}
 		_ = connection.SetReadBuffer(receiveBufferSize) // A smaller buffer only loses datagrams.
-		if socket, err = eventloop.NewSocket(connection); err != nil {
+		socket, err = eventloop.NewSocket(connection)
+		if err != nil {
 			return errors.Join(err, connection.Close())
 		}
 		if h.isBusy {

@@ -38,7 +38,8 @@ func (a *peerAPI) parseAddressList(field string, texts []string) ([]pollen.Addre
 	addresses := make([]pollen.Address, len(texts))
 	for index, text := range texts {
 		var err error
-		if addresses[index], err = a.parseAddress(text); err != nil {
+		addresses[index], err = a.parseAddress(text)
+		if err != nil {
 			return nil, fmt.Errorf("%s[%d]: %w", field, index, err)
 		}
 	}

@@ -50,7 +50,8 @@ func (a *peerAPI) getLargeValue(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &trackingWriter{destination: w}
-	if err = a.client.GetLargeValue(r.Context(), address, body); err != nil && body.hasWritten {
+	err = a.client.GetLargeValue(r.Context(), address, body)
+	if err != nil && body.hasWritten {
 		// Only a broken connection tells the client that the body is incomplete.
 		panic(http.ErrAbortHandler)
 	}

@@ -191,7 +191,8 @@ func streamResults[T any](w http.ResponseWriter, r *http.Request, results <-chan
 				return
 			}
 			var data []byte
-			if data, err = json.Marshal(result); err == nil {
+			data, err = json.Marshal(result)
+			if err == nil {
 				_, err = fmt.Fprintf(w, "data: %s\n\n", data)
 			}
 		case <-keepAlive.C:

@@ -64,7 +64,8 @@ func (a *peerAPI) writeRecord(w http.ResponseWriter, r *http.Request, start writ
 
 // readValue returns a body of at most limit bytes, and the expiry in the query.
 func readValue(r *http.Request, limit int) (value []byte, expiry pollen.WriteOption, err error) {
-	if expiry, err = parseExpiry(r); err == nil {
+	expiry, err = parseExpiry(r)
+	if err == nil {
 		value, err = readBody(r, limit)
 	}
 	return value, expiry, err

@@ -123,7 +123,7 @@ func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-func TestArbiterGivesNoSecondEarlyOrderForARival(t *testing.T) {
+func TestArbiterGivesNoSecondEarlyOrderForAConflictingPlan(t *testing.T) {
 	slowtest.Skip(t)
 	n, stalled, recovered := signEarlyOrder(t)
 	r := &conflictingRequests{testNetwork: n, stalled: stalled[0], other: recovered[1]}

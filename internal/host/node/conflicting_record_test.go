@@ -20,7 +20,7 @@ func (n *testNetwork) publishRecord(r *record.Record) (err error) {
 	return err
 }
 
-// The rival would replace the saved record because of its higher hash. The failed write has left only its promise.
+// The conflicting record would replace the saved record because of its higher hash. The failed write has left only its promise.
 func TestNewMembersKnowTheSavedAndTheFailedWritesOfTheirPredecessors(t *testing.T) {
 	n := startNetwork(t, 24, 7, 0, cluster.ShortenLists, func(timing *ring.Timing) { timing.ResizeDelay = 24 * time.Hour })
 	var conflicts []*record.Record

@@ -69,7 +69,7 @@ func TestLookupsReturnWithin15SecondsOfTheLossOfAQuorum(t *testing.T) {
 
 func TestPauseOf22MembersFor5SecondsStartsNoRecovery(t *testing.T) {
 	slowtest.Skip(t)
-	for name, isForetold := range map[string]bool{"found by lookups": false, "foretold by a colluder": true} {
+	for name, isAnnounced := range map[string]bool{"found by lookups": false, "foretold by a colluder": true} {
 		t.Run(name, func(t *testing.T) {
 			g := startFullGroup(t)
 			notice := &message.FailureNotice{Tag: message.NewTag(g.config.Hash())}
@@ -78,7 +78,7 @@ func TestPauseOf22MembersFor5SecondsStartsNoRecovery(t *testing.T) {
 				g.After(100*time.Millisecond, peer.Host.Pause)
 				g.After(5100*time.Millisecond, peer.Host.Resume)
 			}
-			if isForetold {
+			if isAnnounced {
 				// The probes arrive just after the pause has begun, and time out just before it ends.
 				g.RunFor(85 * time.Millisecond)
 				for slot := range g.config.Members {

@@ -152,11 +152,11 @@ func TestPeerThatRestartsInAnOutageOfItsRelaysClaimsNoAddress(t *testing.T) {
 
 // Two members share a router without hairpinning, and the quorum needs both.
 func TestMembersWithoutADirectPathReachEachOther(t *testing.T) {
-	for name, isSecondHidden := range map[string]bool{"two port forwards": false, "one port forward": true} {
+	for name, isSecondBehindNAT := range map[string]bool{"two port forwards": false, "one port forward": true} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, cluster.DisableRotation)
 			first, second := n.Peers[0], n.Peers[1]
-			if isSecondHidden {
+			if isSecondBehindNAT {
 				second.IsLocalAddress = func(netip.Addr) bool { return false }
 				cluster.CrashPeers(n.Peers[1:2])
 				n.StartPeer(second)

@@ -17,7 +17,7 @@ func hasGeneration(index int, minGeneration uint64) func([]*ring.Config) bool {
 
 // The order for a slow handoff of the arbiter arrives after that handoff. The arbiter then orders the recovery of its
 // neighbour, and stalls in that epoch.
-func TestArbiterWithALateOrderForItselfOrdersNoRival(t *testing.T) {
+func TestArbiterWithALateOrderForItselfGivesNoConflictingOrder(t *testing.T) {
 	slowtest.Skip(t)
 	r := startConflictingRequests(t, 0)
 	previous := r.other

@@ -107,7 +107,7 @@ var supervisorLosses = map[string]func(n *testNetwork, backup store.Snapshot){
 	"from a copy":  (*testNetwork).restoreSupervisorFromCopy,
 }
 
-func TestOnlyTheNamedPartyOrdersAndOrdersNoRival(t *testing.T) {
+func TestOnlyTheNamedPartyOrdersAndGivesNoConflictingOrder(t *testing.T) {
 	slowtest.Skip(t)
 	for stalledIndex, name := range []string{"arbiter", "supervisor"} {
 		t.Run(name, func(t *testing.T) {
@@ -155,7 +155,7 @@ func TestMembersRejectAnOrderOfThePartyThatTheyDoNotName(t *testing.T) {
 	}
 }
 
-func TestSupervisorThatHasLostAnOrderOrdersNoRival(t *testing.T) {
+func TestSupervisorThatHasLostAnOrderGivesNoConflictingOrder(t *testing.T) {
 	slowtest.Skip(t)
 	for name, loseState := range supervisorLosses {
 		t.Run(name, func(t *testing.T) {
@@ -171,7 +171,7 @@ func TestSupervisorThatHasLostAnOrderOrdersNoRival(t *testing.T) {
 }
 
 // The original has not seen what its copy has ordered.
-func TestSupervisorOnTheDirectoryThatItHasLeftOrdersNoRival(t *testing.T) {
+func TestSupervisorOnTheDirectoryThatItHasLeftGivesNoConflictingOrder(t *testing.T) {
 	slowtest.Skip(t)
 	r := startConflictingRequests(t, 1)
 	r.SupervisorHost.Kill()
@@ -236,7 +236,7 @@ func TestKnownBugGroupThatStallsBeforeItNamesARestoredSupervisorNeedsAReset(t *t
 }
 
 // The arbiter has ordered a recovery and is then recovered itself, by a bare majority.
-func TestRecoveredArbiterOrdersNoRivalWhateverTheSupervisorForgets(t *testing.T) {
+func TestRecoveredArbiterGivesNoConflictingOrderWhateverTheSupervisorForgets(t *testing.T) {
 	slowtest.Skip(t)
 	r := startConflictingRequests(t, 0)
 	r.IsCallDropped = func(peer *testPeer, _ ring.Contact, m message.Message) bool {

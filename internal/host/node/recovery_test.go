@@ -239,7 +239,7 @@ func TestBareMajorityHealsAlthoughAllNewMembersOfTheOrderedSuccessorCrash(t *tes
 	n.ServeFor(time.Second)
 }
 
-func TestMembersThatPromisedToRivalOrdersOfDifferentRanksAgreeOnOnePlan(t *testing.T) {
+func TestMembersThatPromisedToConflictingOrdersOfDifferentRanksAgreeOnOnePlan(t *testing.T) {
 	n := startNetwork(t, 14, 7, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)
 	stalled := n.WaitUntilHealthy(time.Second)[0]

@@ -11,9 +11,9 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// A merge discards the Order of the upper half. The three members that have missed the recovery would prove a rival
+// A merge discards the Order of the upper half. The three members that have missed the recovery would prove a conflicting successor
 // with one colluder.
-func TestArbiterOrdersNoRivalFromBeforeAMergeAndANewSplit(t *testing.T) {
+func TestArbiterGivesNoConflictingOrderFromBeforeAMergeAndANewSplit(t *testing.T) {
 	slowtest.Skip(t)
 	n, configs := startDisjointGroups(t, 1)
 	r := &conflictingRequests{testNetwork: n, stalled: configs[0]}

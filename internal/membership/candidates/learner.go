@@ -95,7 +95,7 @@ func (s *Learners) CountInvitation(source Source, from Inviter) (hasCopied bool)
 	if slot < 0 {
 		return false
 	}
-	l := s.findLearner(source)
+	l := s.ensureLearner(source)
 	if l == nil || l.source.Tag != source.Tag {
 		return false
 	}
@@ -120,14 +120,15 @@ func (s *Learners) CountInvitation(source Source, from Inviter) (hasCopied bool)
 
 // Copy starts or renews the learner of source without an invitation, as before a merge.
 func (s *Learners) Copy(source Source) {
-	if l := s.findLearner(source); l != nil {
+	l := s.ensureLearner(source)
+	if l != nil {
 		l.renewedAt, l.isInvited = s.options.Transfers.Env.Now(), true
 		s.startCopy(l)
 	}
 }
 
-// findLearner returns the learner of the range of source, which it creates or moves on to source. It returns nil at the limit.
-func (s *Learners) findLearner(source Source) *learner {
+// ensureLearner returns the learner of the range of source, which it creates or moves on to source. It returns nil at the limit.
+func (s *Learners) ensureLearner(source Source) *learner {
 	for _, l := range s.learners {
 		if l.source.Config.Prefix == source.Config.Prefix {
 			if source.Config.Supersedes(l.source.Config.Ref) {

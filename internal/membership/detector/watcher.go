@@ -63,7 +63,8 @@ func (w *Watcher) ProbeMembers(accused, confirmed ring.Slots) (nextDelay time.Du
 	}
 	nextDelay = o.Heartbeat
 	for slot := range w.config.AllSlots().Without(w.slot).All() {
-		if remaining := w.detector.watch(w.config, slot, maxSilence); remaining > 0 {
+		remaining := w.detector.watch(w.config, slot, maxSilence)
+		if remaining > 0 {
 			nextDelay = min(nextDelay, remaining)
 		}
 	}

@@ -28,7 +28,8 @@ func (g *Manager) Learn(proof *ring.Proof) {
 	if config.FindSlot(g.key.ID()) < 0 && !slices.ContainsFunc(g.memberships, isAffected) || g.network.Resets.IsReplaced(config.Ref) {
 		return
 	}
-	if v := g.applyDescription(message.DescribeProof(proof)); !v.isComplete() {
+	v := g.applyDescription(message.DescribeProof(proof))
+	if !v.isComplete() {
 		g.completeView(v)
 	}
 }
@@ -129,7 +130,8 @@ func (g *Manager) joinPredecessors(v *view) {
 		return
 	}
 	for _, predecessor := range v.predecessors {
-		if m := g.join(predecessor); m != nil {
+		m := g.join(predecessor)
+		if m != nil {
 			m.promise(v)
 		}
 	}
@@ -203,7 +205,8 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 			if err != nil || message.NewTag(description.Config.Hash()) != tag || g.verifyDescription(description) != nil {
 				return
 			}
-			if v := g.applyDescription(description); v.proof != nil && v.isComplete() {
+			v := g.applyDescription(description)
+			if v.proof != nil && v.isComplete() {
 				g.ignoredTags.Add(tag, g.env.Now())
 				for _, inviter := range g.learners.TakeDeferredInvitations(tag) {
 					g.countInvitation(v, inviter)

@@ -36,20 +36,24 @@ func (m *membership) buildSaved() *stored.Membership {
 
 // restore loads the durable state, and starts the memberships that no reset has sealed.
 func (g *Manager) restore(mux *rpc.Mux) (err error) {
-	if g.dropped, err = stored.ReadDropped(g.store); err != nil {
+	g.dropped, err = stored.ReadDropped(g.store)
+	if err != nil {
 		return err
 	}
-	if g.lists, err = candidates.LoadLists(g.store, g.network); err != nil {
+	g.lists, err = candidates.LoadLists(g.store, g.network)
+	if err != nil {
 		return err
 	}
 	options := former.Options{
 		Env: g.env, Transport: g.transport, Network: g.network, Store: g.store, Dropped: g.dropped, ID: g.key.ID(),
 		Resolve: g.router.Resolve, SendHeartbeats: g.detector.SendHeartbeats, IsResigning: g.IsResigning, Interval: g.timing.Tick,
 	}
-	if g.formerIdentities, err = former.LoadIdentities(options); err != nil {
+	g.formerIdentities, err = former.LoadIdentities(options)
+	if err != nil {
 		return err
 	}
-	if g.sealed, err = former.LoadSealed(options, mux); err != nil {
+	g.sealed, err = former.LoadSealed(options, mux)
+	if err != nil {
 		return err
 	}
 	memberships, err := stored.OpenMemberships(g.store).ReadAll()

@@ -150,8 +150,8 @@ func (s *Service) takeBootstrapPeer() ring.Contact {
 
 func (s *Service) extendCheck(peer ring.Contact) {
 	// Peers spare the supervisor, whose load would grow with the network.
-	isSpared := !s.isClient() && s.network.IsSupervisor(peer.ID)
-	if isSpared || peer.ID == s.Self() || slices.Contains(s.checkedPeers, peer.ID) {
+	isExempt := !s.isClient() && s.network.IsSupervisor(peer.ID)
+	if isExempt || peer.ID == s.Self() || slices.Contains(s.checkedPeers, peer.ID) {
 		return
 	}
 	s.checkedPeers = append(s.checkedPeers, peer.ID)

@@ -245,7 +245,7 @@ func advertiseProof(proof *ring.Proof, colluders []process) {
 	}
 }
 
-func TestRevokedSignatureProvesNoRival(t *testing.T) {
+func TestRevokedSignatureProvesNoConflictingSuccessor(t *testing.T) {
 	slowtest.Skip(t)
 	signConflicting := func(_ *ring.Proof, conflicting *ring.Config, _ []process) *ring.Proof {
 		return ring.Countersign(firstKey, conflicting)

@@ -113,7 +113,8 @@ func (a *Assignment) replaceVacant(vacant ring.Slots, endingTermCount, replaceme
 		if len(a.Chosen) >= replacementLimit {
 			return
 		}
-		if member, found := a.takeReplacement(slot, endingTermCount); found {
+		member, found := a.takeReplacement(slot, endingTermCount)
+		if found {
 			a.Next.Members[slot], a.replaced = member, a.replaced.With(slot)
 			a.Next.ReplacementCount++
 		} else {
@@ -139,7 +140,8 @@ func (a *Assignment) rotate(size int, vacant ring.Slots, termCount, maxChosenCou
 			if len(a.Chosen) >= maxChosenCount {
 				return
 			}
-			if member, found := a.takeCandidate(slot); found {
+			member, found := a.takeCandidate(slot)
+			if found {
 				a.Next.Members[slot] = member
 			}
 		}
@@ -199,7 +201,8 @@ func (a *Assignment) TakeSpareCandidates(count int) []uint16 {
 
 // takeCandidate returns the first available candidate of slot, or else of the reserve.
 func (a *Assignment) takeCandidate(slot int) (ring.Member, bool) {
-	if member, found := a.takeFromSlot(slot); found {
+	member, found := a.takeFromSlot(slot)
+	if found {
 		return member, true
 	}
 	return a.takeFromReserve()
@@ -208,7 +211,8 @@ func (a *Assignment) takeCandidate(slot int) (ring.Member, bool) {
 func (a *Assignment) takeFromSlot(slot int) (ring.Member, bool) {
 	end := min((slot+1)*ring.CandidatesPerSlot, a.list.ReserveStart())
 	for index := slot * ring.CandidatesPerSlot; index < end; index++ {
-		if member, taken := a.take(index); taken {
+		member, taken := a.take(index)
+		if taken {
 			return member, true
 		}
 	}
@@ -220,7 +224,8 @@ func (a *Assignment) takeFromReserve() (ring.Member, bool) {
 	reserveSize := len(a.list.Candidates) - reserveStart
 	for offset := range reserveSize {
 		cursor := (int(a.Next.ReserveCursor) + offset) % reserveSize
-		if member, taken := a.take(reserveStart + cursor); taken {
+		member, taken := a.take(reserveStart + cursor)
+		if taken {
 			a.Next.ReserveCursor = uint16(cursor + 1)
 			return member, true
 		}

@@ -47,9 +47,9 @@ func (p *Planner) BuildRecoveryPlan(history History) *ring.Succession {
 			next.Prefix, next.MergePrepared, next.SplitEpochs = predecessor.Prefix, predecessor.MergePrepared, predecessor.SplitEpochs
 		}
 	}
-	for _, outranked := range slices.Concat(plan.Predecessors, history.Successors) {
-		next.Generation = max(next.Generation, outranked.ReservedGeneration()+1)
-		next.Epoch = max(next.Epoch, outranked.Epoch+1)
+	for _, superseded := range slices.Concat(plan.Predecessors, history.Successors) {
+		next.Generation = max(next.Generation, superseded.ReservedGeneration()+1)
+		next.Epoch = max(next.Epoch, superseded.Epoch+1)
 	}
 	next.SetReservedGeneration(0)
 	next.SetVoidOrders(history.VoidOrders)

@@ -20,10 +20,12 @@ func (a *Assignment) takeReplacement(slot, endingTermCount int) (ring.Member, bo
 		// Otherwise a resignation would choose between two candidates for the next term.
 		return a.takeCandidate(slot)
 	}
-	if member, found := a.takeFromQueue((rank - endingTermCount) / slotsPerQueue); found {
+	member, found := a.takeFromQueue((rank - endingTermCount) / slotsPerQueue)
+	if found {
 		return member, true
 	}
-	if member, found := a.takeFromReserve(); found {
+	member, found = a.takeFromReserve()
+	if found {
 		return member, true
 	}
 	return a.takeFromSlot(slot)
@@ -37,7 +39,8 @@ func (a *Assignment) takeFromQueue(queue int) (ring.Member, bool) {
 	queueCount := (a.Next.Size() + slotsPerQueue - 1) / slotsPerQueue
 	end := min(a.list.ReserveStart()+queueCount*queueLength, len(a.list.Candidates))
 	for index := a.list.ReserveStart() + queue; index < end; index += queueCount {
-		if member, taken := a.take(index); taken {
+		member, taken := a.take(index)
+		if taken {
 			return member, true
 		}
 	}

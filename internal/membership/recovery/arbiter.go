@@ -104,7 +104,7 @@ func (a *Arbiter) AcceptRequest(request *message.OrderRequest) {
 		return
 	}
 	// A replayed request for a configuration that has since been replaced needs no order. After a merge and a new split
-	// it could get a rival one, and the route may be missing.
+	// it could get a conflicting one, and the route may be missing.
 	stalled := request.Stalled.Config()
 	known := o.Router.Find(stalled.Prefix.FirstKey())
 	isReplaced := o.Config.WasSplitAfter(stalled.Ref) || known != nil && known.Config().Compare(request.Newest()) > 0

@@ -53,7 +53,8 @@ func ListSlots(s *store.Store) (slots []Slot, err error) {
 		}
 	}
 	for _, name := range s.StateNames(formerStatePrefix) {
-		if memberIDs[name], err = identity.ParseID(path.Base(path.Dir(name))); err != nil {
+		memberIDs[name], err = identity.ParseID(path.Base(path.Dir(name)))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,7 @@ type check struct {
 	*Monitor
 	dialing
 	beganAt time.Duration
-	// seedPeers have no relays. The current partners come first, and the others in random order.
+	// seedPeers have no relays. The current keepalive targets come first, and the others in random order.
 	seedPeers    []ring.Contact
 	observations []observation
 	// endpoint is the result so far, and isStable says that another check would probably not change it.
@@ -64,7 +64,7 @@ func (m *Monitor) startCheck() {
 // assignRoles picks the dialers and returns the observers. Seed peers without a NAT mapping are
 // scarce in a small network, so at most half of the reachable ones are spent as observers.
 func (c *check) assignRoles() (observers []ring.Contact) {
-	var unmapped, unconfirmed, doubtful []ring.Contact
+	var unmapped, unconfirmed, suspected []ring.Contact
 	for _, seedPeer := range c.seedPeers {
 		switch isUnmapped := c.isUnmapped(seedPeer); {
 		case isUnmapped && seedPeer.IsReachable():
@@ -72,7 +72,7 @@ func (c *check) assignRoles() (observers []ring.Contact) {
 		case isUnmapped:
 			unconfirmed = append(unconfirmed, seedPeer)
 		case c.transport.GetLink(seedPeer.ID).FailureCount > 0 || !seedPeer.IsReachable():
-			doubtful = append(doubtful, seedPeer)
+			suspected = append(suspected, seedPeer)
 		default:
 			observers = append(observers, seedPeer)
 		}
@@ -81,9 +81,9 @@ func (c *check) assignRoles() (observers []ring.Contact) {
 	if len(unconfirmed) > 0 {
 		observerCount = min(observerCount, conclusiveCount+1)
 	}
-	spentCount := max(0, observerCount-len(observers))
-	observers = slices.Concat(observers, unmapped[:spentCount], doubtful)
-	c.dialerCandidates = slices.Concat(unmapped[spentCount:], unconfirmed)
+	usedCount := max(0, observerCount-len(observers))
+	observers = slices.Concat(observers, unmapped[:usedCount], suspected)
+	c.dialerCandidates = slices.Concat(unmapped[usedCount:], unconfirmed)
 	return observers[:min(len(observers), maxObservers)]
 }
 

@@ -16,7 +16,7 @@ const (
 	suspendThreshold = 2 * keepaliveInterval
 )
 
-// sendKeepalives probes one partner in turn, which also keeps a full-cone mapping open, and sends heartbeats
+// sendKeepalives probes one keepalive target in turn, which also keeps a full-cone mapping open, and sends heartbeats
 // to the other relays. A new address starts a check.
 func (m *Monitor) sendKeepalives() {
 	if m.pauses.MeasureGap(m.env) > suspendThreshold || m.isAddressWithheld != m.cannotAnswerCallers() {
@@ -58,7 +58,7 @@ func (m *Monitor) probeKeepaliveTarget(keepaliveTarget observation) {
 	}
 }
 
-// handleProbeFailure starts a check with backoff, once all partners have failed. A slow network
+// handleProbeFailure starts a check with backoff, once all keepalive targets have failed. A slow network
 // looks the same, and new relays would only add to its load.
 func (m *Monitor) handleProbeFailure() {
 	m.failedProbeCount++

@@ -95,7 +95,7 @@ type Monitor struct {
 	checkInterval time.Duration
 	stopTimer     env.Cancel
 
-	// failedProbeCount counts the consecutive probes of partners without a timely answer.
+	// failedProbeCount counts the consecutive probes of keepalive targets without a timely answer.
 	failedProbeCount int
 	skipsProbe       bool
 	keepaliveCount   int

@@ -81,11 +81,11 @@ func (c *check) getRelayCount() int {
 // The order of their answers has no effect, because colluders have the best links.
 func (c *check) selectRelays() {
 	// The dialers stay unmapped for the next check while the result is open and others can relay.
-	isSpared := !c.isStable && len(c.observations) > conclusiveCount
+	skipsUnobserved := !c.isStable && len(c.observations) > conclusiveCount
 	var candidates []ring.Contact
 	for index, seedPeer := range append(listSeedPeers(c.observations), c.seedPeers...) {
 		isListed := slices.ContainsFunc(candidates, func(other ring.Contact) bool { return other.ID == seedPeer.ID })
-		if seedPeer.IsReachable() && !isListed && (index < len(c.observations) || !isSpared) && len(candidates) < c.getRelayCount()+spareRelayCount {
+		if seedPeer.IsReachable() && !isListed && (index < len(c.observations) || !skipsUnobserved) && len(candidates) < c.getRelayCount()+spareRelayCount {
 			candidates = append(candidates, seedPeer)
 		}
 	}

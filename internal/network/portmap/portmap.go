@@ -198,7 +198,8 @@ func (m *mapper) addMappings(ctx context.Context, r router, timeout time.Duratio
 	if m.tcp.externalPort != 0 {
 		request = m.tcp
 	}
-	switch granted, err = m.requestLease(ctx, r, request, timeout); {
+	granted, err = m.requestLease(ctx, r, request, timeout)
+	switch {
 	case isTimeout(err):
 		// The router may have granted it.
 		m.tcp = request

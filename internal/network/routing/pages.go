@@ -21,8 +21,8 @@ const (
 	PageRefreshInterval = 15 * time.Minute
 	// pageRequestSpacing keeps the first download, with its proven routes, to about 200 NAT mappings at a time.
 	pageRequestSpacing = 1500 * time.Millisecond
-	// After maxQuickRequests for a page that does not settle, their interval doubles.
-	maxQuickRequests = 6
+	// After requestsBeforeBackoff for a page that does not settle, their interval doubles.
+	requestsBeforeBackoff = 6
 	// A page that settles after minTakeoverCount other replies may have been replaced by colluders, so it needs a further source.
 	// From then on its sources come from minSourceGroups.
 	minTakeoverCount, minSourceGroups = 3, 4
@@ -187,7 +187,7 @@ func (r *Router) chooseMonitor(page keyspace.Prefix, since time.Duration, exclud
 
 func (s *pageSet) requestPage(p *page, source ring.Contact) {
 	r := s.router
-	p.sources = append(p.sources[max(len(p.sources)-maxQuickRequests+1, 0):], source.ID)
+	p.sources = append(p.sources[max(len(p.sources)-requestsBeforeBackoff+1, 0):], source.ID)
 	request := p.BuildRequest(r.ranker.Distances, uint16(r.env.Random().Uint32()))
 	options := rpc.CallOptions{Timeout: pageTimeout, Once: true}
 	recordOutcome := r.chargeRequest(source)
@@ -212,7 +212,7 @@ func (s *pageSet) finishRefresh(p *page, isConverged bool) {
 		p.unconvergedCount = 0
 	} else {
 		p.unconvergedCount++
-		delay = ratelimit.ComputeBackoff(pageRequestSpacing, PageRefreshInterval, max(p.unconvergedCount-maxQuickRequests, 0))
+		delay = ratelimit.ComputeBackoff(pageRequestSpacing, PageRefreshInterval, max(p.unconvergedCount-requestsBeforeBackoff, 0))
 	}
 	p.dueAt = e.Now() + env.AddJitter(e, delay)
 	e.After(overload.ExtendTimeout(s.router.transport, pageRequestSpacing, overload.Fallback), s.advance)

@@ -8,7 +8,7 @@ import (
 )
 
 // sealBundle returns a datagram with first and with the oldest other frames for its hop that fit,
-// and the size of those others. The bundle passes a narrow path, as each small message would.
+// and the size of those others. The bundle passes a path with a low MTU, as each small message would.
 func (t *Endpoint) sealBundle(first *outgoing, now time.Duration) (datagram []byte, bundledBytes int) {
 	hop, form, exchange := first.hop, first.form, first.frame.exchange
 	frames, isReturn := append(make([]frame, 0, 4), first.frame), first.isReturn

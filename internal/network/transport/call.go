@@ -117,7 +117,8 @@ func (t *Endpoint) prepareCall(c *call, m message.Message) (err error) {
 	if len(t.calls) >= limit {
 		return rpc.ErrOverloaded
 	}
-	if c.request, err = t.newTransfer(kindRequest, t.newExchange(), m); err != nil {
+	c.request, err = t.newTransfer(kindRequest, t.newExchange(), m)
+	if err != nil {
 		return err
 	}
 	c.request.bypassesQueue = c.isProbe
@@ -188,9 +189,9 @@ func (t *Endpoint) selectPaths(c *call) {
 	now := t.env.Now()
 	wasHeard := c.contact.IsReachable() && env.IsRecent(c.peer.addressSeenAt, now, pathLifetime)
 	isHeard := c.peer.addressSeenAt > c.startedAt || wasHeard && now-c.startedAt < slowReplyDelay
-	staysDirect := c.prefersAddress() && (c.attemptCount < directAttemptCount || isHeard)
+	usesAddressOnly := c.prefersAddress() && (c.attemptCount < directAttemptCount || isHeard)
 	switch {
-	case len(c.paths) > 0 && (c.hasAllPaths || c.attemptCount == 0 || staysDirect):
+	case len(c.paths) > 0 && (c.hasAllPaths || c.attemptCount == 0 || usesAddressOnly):
 	case c.options.IsAddressFixed:
 		c.paths.add(path{address: unmapAddress(c.contact.Address)})
 	case len(c.paths) == 0:

@@ -22,7 +22,7 @@
 //	6     forwarded                               queue delay        inner datagram
 //	7, 8  cookie offered, echoed                                     4 bytes
 //	9     padding                                                    zeros
-//	10    narrow, only as the first frame                            none
+//	10    low MTU, only as the first frame                           none
 //	11    delayed reply                           handling time      a message or a fragment
 //
 // A receiver skips unknown kinds and the unknown tail of a message, so a newer build can add both

@@ -213,7 +213,8 @@ func (t *Endpoint) GetLink(id identity.ID) rpc.Link {
 
 // DeriveVoteKey implements rpc.Transport.
 func (t *Endpoint) DeriveVoteKey(id identity.ID) ([32]byte, bool) {
-	if peer := t.links.open(id); peer != nil {
+	peer := t.links.open(id)
+	if peer != nil {
 		return peer.keys.Vote, true
 	}
 	return [32]byte{}, false

@@ -26,7 +26,7 @@ const (
 	// kindEcho returns a cookie that the receiver has offered.
 	kindEcho
 	kindPadding
-	// kindLowMTU asks for datagrams with narrow fragments.
+	// kindLowMTU asks for datagrams with small fragments.
 	kindLowMTU
 	// kindDelayedReply is the encoding of a kindReply with an argument.
 	kindDelayedReply

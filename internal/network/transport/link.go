@@ -23,9 +23,9 @@ type link struct {
 	lastReceived, lastSent time.Duration
 	// usedAt is the time of the latest lookup in the linkTable.
 	usedAt time.Duration
-	// knewLinkAt is the latest time at which the peer is known to have had the link ID.
-	knewLinkAt time.Duration
-	rtt        rttEstimate
+	// linkConfirmedAt is the latest time at which the peer is known to have had the link ID.
+	linkConfirmedAt time.Duration
+	rtt             rttEstimate
 	// isSlowSource is set if the latest bulk reply took so long to arrive that a second one would only queue.
 	isSlowSource bool
 	mtu          linkMTU
@@ -52,9 +52,9 @@ type link struct {
 
 	// relayed is nil until a datagram of the peer arrives through a relay.
 	relayed *relayedPath
-	// overtakenAt is when a call that tried this relay first was answered on another path. An answer
+	// lostRaceAt is when a call that tried this relay first was answered on another path. An answer
 	// through this relay resets it.
-	overtakenAt time.Duration
+	lostRaceAt time.Duration
 	// queueDelay is the wait that this relay has reported at queueReportedAt.
 	queueDelay, queueReportedAt time.Duration
 	// unansweredSince is the time of the first request since the latest direct datagram, or of the latest relayed one after that.

@@ -29,11 +29,11 @@ type linkMTU struct {
 	testedAt, failedAt time.Duration
 	// wideFailedAt is when the path last dropped all wide fragments of a reply.
 	wideFailedAt time.Duration
-	// isRequested reports whether the peer's latest datagram asked for narrow ones.
+	// isRequested reports whether the peer's latest datagram asked for small ones.
 	isRequested bool
 }
 
-// localMTU infers from the paths to several peers that the local access link is narrow.
+// localMTU infers from the paths to several peers that the local access link has a low MTU.
 type localMTU struct {
 	tests ratelimit.Bucket
 	// failureCount counts the failed tests since the latest full datagram arrived.
@@ -46,7 +46,7 @@ type localMTU struct {
 	isLowMTU func() bool
 }
 
-// SetLowMTUCondition limits datagrams in both directions to narrow fragments while isLowMTU returns true.
+// SetLowMTUCondition limits datagrams in both directions to small fragments while isLowMTU returns true.
 func (t *Endpoint) SetLowMTUCondition(isLowMTU func() bool) { t.mtu.isLowMTU = isLowMTU }
 
 // hasLowMTU reports whether local tests or the layer below show that full datagrams to or from peer do not fit.

@@ -37,7 +37,7 @@ func TestCallsWorkOnAPathThatDropsLargeDatagrams(t *testing.T) {
 	}
 }
 
-func TestNarrowAccessLinkIsDetectedOnceForAllPeers(t *testing.T) {
+func TestLowMTUAccessLinkIsDetectedOnceForAllPeers(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	client, options := n.addPeer(0), rpc.CallOptions{Once: true, ReplySize: 1000, Timeout: time.Second}
 	n.dropLargeDatagrams(client, 800)

@@ -146,7 +146,7 @@ func (t *Endpoint) listFirstPaths(peer *link, contact ring.Contact) (paths pathL
 	return t.appendFallbackPaths(paths, peer, contact), true
 }
 
-// appendFallbackPaths appends the relays and the doubtful addresses of peer to paths.
+// appendFallbackPaths appends the relays and the unconfirmed addresses of peer to paths.
 func (t *Endpoint) appendFallbackPaths(paths pathList, peer *link, contact ring.Contact) pathList {
 	directCount := len(paths)
 	if peer.isRelayed(t.env.Now()) {
@@ -163,10 +163,10 @@ func (t *Endpoint) appendFallbackPaths(paths pathList, peer *link, contact ring.
 		paths.add(t.findRelayPath(peer, contact.Relays[(index+int(peer.relayCursor))%len(contact.Relays)]))
 	}
 	slices.SortStableFunc(paths[knownCount:], func(a, b path) int {
-		return cmp.Or(t.rankSilence(a.relay)-t.rankSilence(b.relay), cmp.Compare(a.relay.overtakenAt, b.relay.overtakenAt))
+		return cmp.Or(t.rankSilence(a.relay)-t.rankSilence(b.relay), cmp.Compare(a.relay.lostRaceAt, b.relay.lostRaceAt))
 	})
 	sortByQueue(paths[directCount:], t.env.Now())
-	// The doubtful addresses follow the best relay.
+	// The unconfirmed addresses follow the best relay.
 	otherRelays := slices.Clone(paths[min(directCount+1, len(paths)):])
 	paths = paths[:len(paths)-len(otherRelays)]
 	for _, address := range listAddresses(contact) {
@@ -191,11 +191,11 @@ func (c *call) rateRelays(winner path, now time.Duration) {
 			break
 		}
 		if tried.relay != nil {
-			tried.relay.overtakenAt = now
+			tried.relay.lostRaceAt = now
 		}
 	}
 	if winner.relay != nil {
-		winner.relay.overtakenAt, c.peer.bypassedAt = 0, max(c.peer.bypassedAt, c.startedAt)
+		winner.relay.lostRaceAt, c.peer.bypassedAt = 0, max(c.peer.bypassedAt, c.startedAt)
 	}
 }
 

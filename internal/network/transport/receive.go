@@ -45,7 +45,8 @@ func (t *Endpoint) receiveDatagram(via path, datagram []byte) {
 	case h.Form.IsIdentity():
 		t.handleIdentity(via.address, &h)
 	default:
-		if dropReason := t.receiveSealed(via, &h, datagram); dropReason != "" {
+		dropReason := t.receiveSealed(via, &h, datagram)
+		if dropReason != "" {
 			t.stats.Drops[dropReason]++
 		}
 	}
@@ -68,7 +69,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 	now := t.env.Now()
 	t.failureCount = 0
 	peer = t.links.retain(peer)
-	peer.lastReceived, peer.knewLinkAt, peer.failureCount = now, now, 0
+	peer.lastReceived, peer.linkConfirmedAt, peer.failureCount = now, now, 0
 	peer.mtu.isRequested = frames[0].kind == kindLowMTU
 	if len(datagram) >= packet.MaxSize-frameHeaderSize {
 		t.mtu.failureCount, t.mtu.fullArrivedAt = 0, now
@@ -84,7 +85,8 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 		t.validateSource(peer, via.address, frames, len(datagram))
 	}
 	for _, f := range frames {
-		if dropReason := t.dispatchFrame(&incoming{frame: f, peer: peer, via: via, call: t.findCall(peer, &f)}); dropReason != "" {
+		dropReason := t.dispatchFrame(&incoming{frame: f, peer: peer, via: via, call: t.findCall(peer, &f)})
+		if dropReason != "" {
 			t.stats.Drops[dropReason]++
 		}
 	}
@@ -205,7 +207,7 @@ func (t *Endpoint) handleReset(h *packet.Header) {
 		}
 		slices.Sort(lost)
 	}
-	peer.knewLinkAt, peer.acceptedAt = 0, 0
+	peer.linkConfirmedAt, peer.acceptedAt = 0, 0
 	for _, exchange := range lost {
 		if c := t.calls[exchange]; c != nil && c.peer == peer && c.attemptCount == 1 && !c.wasReset {
 			c.attemptCount, c.wasReset, c.request.longHeader = 0, true, true

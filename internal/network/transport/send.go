@@ -117,7 +117,7 @@ func (t *Endpoint) chooseForm(peer *link, kind frameKind, forceLong bool) packet
 	switch {
 	case kind.isResponse():
 		return packet.FormResponse
-	case !forceLong && env.IsRecent(peer.knewLinkAt, t.env.Now(), shortHeaderLifetime):
+	case !forceLong && env.IsRecent(peer.linkConfirmedAt, t.env.Now(), shortHeaderLifetime):
 		return packet.FormShort
 	default:
 		return packet.FormLong

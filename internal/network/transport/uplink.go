@@ -161,8 +161,9 @@ func (t *Endpoint) Flush() {
 func (t *Endpoint) sendBurst() {
 	u, now := &t.uplink, t.env.Now()
 	learnerBytes := 0
-	for hasRoom := true; hasRoom && !u.queue.IsEmpty(); hasRoom = u.pacer.GetWait(now, u.queue.IsBulkOnly()) == 0 {
-		if entry := u.queue.Peek(); t.dequeueEntry(entry, now) {
+	for maySend := true; maySend && !u.queue.IsEmpty(); maySend = u.pacer.GetWait(now, u.queue.IsBulkOnly()) == 0 {
+		entry := u.queue.Peek()
+		if t.dequeueEntry(entry, now) {
 			size := t.transmit(&entry.Value, now)
 			if entry.Value.transfer.flow.Class == overload.ClassLearner {
 				learnerBytes += size

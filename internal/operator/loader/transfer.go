@@ -207,7 +207,7 @@ func (t *transfer) findHighestEra() uint16 {
 	return era
 }
 
-// sampleGroup saves a draft, unless an earlier run has. A second draft would be a rival group.
+// sampleGroup saves a draft, unless an earlier run has. A second draft would be a conflicting group.
 func (t *transfer) sampleGroup() {
 	t.reportStep(StepSample, t.prefix)
 	name, draft := t.buildStateName("draft"), new(ring.Config)

@@ -19,7 +19,7 @@ const (
 	acknowledgementSize = 100
 	// A leader refuses a write that would wait longer for its uplink, because its client would time out and repeat the work
 	// elsewhere. The limit is lowest for new writes and highest for helpers, so that begun writes finish.
-	maxNewWriteDelay, maxBegunWriteDelay = 50 * time.Millisecond, 200 * time.Millisecond
+	maxNewWriteDelay, maxStartedWriteDelay = 50 * time.Millisecond, 200 * time.Millisecond
 	// After an invalid signature, a member ignores the writes of its sender for forgeryPenalty. It remembers maxForgers.
 	forgeryPenalty = time.Minute
 	maxForgers     = 256
@@ -130,7 +130,7 @@ func describeWrite(write *message.Write, config *ring.Config) overload.Work {
 		case write.ShedLevel == overload.MaxLevel:
 			work.MaxUplinkDelay = maxNewWriteDelay
 		case !write.IsForwarded():
-			work.MaxUplinkDelay = maxBegunWriteDelay
+			work.MaxUplinkDelay = maxStartedWriteDelay
 		}
 		if config != nil && config.Reachable().Count() >= config.Quorum() {
 			work.Class = overload.ClassDirectWrite

@@ -34,7 +34,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		return
 	}
 	s.checkOverload(config, false)
-	if len(m.Entries) > 1 && !request.IsLocal && s.isDispensable(config) {
+	if len(m.Entries) > 1 && !request.IsLocal && s.shouldYieldRounds(config) {
 		// The client replaces a silent entry before any reply would reach it.
 		return
 	}
@@ -110,7 +110,7 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead, isPooled boo
 	if read.isLed || read.relay != nil {
 		return
 	}
-	if len(m.Entries) == 0 && !s.isDispensable(read.config) || m.VoteCount > 0 {
+	if len(m.Entries) == 0 && !s.shouldYieldRounds(read.config) || m.VoteCount > 0 {
 		if m.Ref == read.config.Ref {
 			read.voteCount, read.skipped = int(m.VoteCount), m.Skipped
 		}

@@ -47,9 +47,9 @@ type round struct {
 	// waits holds the latest wait for each member.
 	waits [ring.MaxGroupSize]*fanout.Request
 	// counted holds the asked members on whose votes the round counts, and useful the voters of the open read that has the fewest.
-	asked, counted, repeated, answered, useful ring.Slots
-	reports                                    []uint8
-	lateCount, openCallCount                   int
+	queried, counted, repeated, answered, useful ring.Slots
+	reports                                      []uint8
+	lateCount, openCallCount                     int
 	// moved holds the reads for which a round in the next configuration has started.
 	moved []*servedRead
 	// hasReported is set once the reads have got a result without a quorum.
@@ -80,7 +80,7 @@ func (s *Server) startRound(config *ring.Config, reads []*servedRead) {
 		}
 	}
 	slices.SortStableFunc(r.candidates, func(a, b int) int { return cmp.Compare(r.voters[a].computeCost(), r.voters[b].computeCost()) })
-	r.askFirstMembers()
+	r.queryFirstMembers()
 	// A collision of checksums can make an honest tag invalid, so the excluded members remain the last resort.
 	r.candidates = append(r.candidates, excluded...)
 	r.advance()
@@ -114,8 +114,8 @@ func (r *round) buildRequests() (items []voteauth.Item) {
 	return items
 }
 
-// askFirstMembers asks the fastest reliable members, all unmeasured ones, and a few whose probe is due.
-func (r *round) askFirstMembers() {
+// queryFirstMembers asks the fastest reliable members, all unmeasured ones, and a few whose probe is due.
+func (r *round) queryFirstMembers() {
 	var chosen, probed []int
 	probeCount, now := 0, r.server.env.Now()
 	r.candidates = slices.DeleteFunc(r.candidates, func(slot int) bool {
@@ -136,18 +136,18 @@ func (r *round) askFirstMembers() {
 	})
 	// The slowest members get the first datagrams.
 	for _, slot := range slices.Backward(chosen) {
-		r.askMember(slot, r.request, true)
+		r.queryMember(slot, r.request, true)
 	}
 	for _, slot := range probed {
-		r.askMember(slot, r.request, r.voters[slot].isPromising())
+		r.queryMember(slot, r.request, r.voters[slot].isPromising())
 	}
 }
 
-func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
+func (r *round) queryMember(slot int, request *message.Round, isCounted bool) {
 	s, voter := r.server, r.voters[slot]
 	sentAt := s.env.Now() + s.transport.GetQueueDelay()
 	voter.noteQuery(sentAt)
-	r.asked = r.asked.With(slot)
+	r.queried = r.queried.With(slot)
 	if isCounted {
 		r.counted = r.counted.With(slot)
 	}
@@ -167,10 +167,10 @@ func (r *round) askMember(slot int, request *message.Round, isCounted bool) {
 			voter.addReplyTime(s.env.Now() - sentAt)
 			r.addVotes(slot, reply)
 		case request == r.request && len(r.open) > 0:
-			r.askMember(slot, r.wholeRequest, isCounted)
+			r.queryMember(slot, r.wholeRequest, isCounted)
 		case request == r.request:
 			// The member lacks a record, which is no failure.
-			r.asked, voter.overdueAt = r.asked.Without(slot), 0
+			r.queried, voter.overdueAt = r.queried.Without(slot), 0
 		}
 		r.advance()
 	})
@@ -226,7 +226,7 @@ func (r *round) advance() {
 	r.finishReads(slices.DeleteFunc(slices.Clone(r.open), func(index int) bool { return r.usefulByRead[index].Count() < r.voteCount }), true)
 	if len(r.open) > 0 {
 		r.followHandoff()
-		r.askFurtherMembers()
+		r.queryFurtherMembers()
 		if r.openCallCount == 0 {
 			r.finishReads(slices.Clone(r.open), false)
 		} else if !r.hasReported && r.hedger.CountPending() == 0 && !r.isQueueing() {
@@ -276,8 +276,8 @@ func (r *round) isQueueing() bool {
 	return overdueCount > max(r.config.FaultLimit(), 2*r.answered.Count()) || overdueCount > 0 && 2*r.lateCount > r.answered.Count()
 }
 
-// askFurtherMembers replaces each missing vote by that of the next candidate. It also repeats each overdue query, without counting on it.
-func (r *round) askFurtherMembers() {
+// queryFurtherMembers replaces each missing vote by that of the next candidate. It also repeats each overdue query, without counting on it.
+func (r *round) queryFurtherMembers() {
 	missingCount := r.voteCount + minSpareCount - r.useful.Count() - r.listPending().Count()
 	if missingCount <= 0 || r.isQueueing() {
 		return
@@ -289,7 +289,7 @@ func (r *round) askFurtherMembers() {
 	}
 	for ; missingCount > 0 && len(r.candidates) > 0; r.candidates = r.candidates[1:] {
 		isCounted := r.voters[r.candidates[0]].isPromising()
-		r.askMember(r.candidates[0], r.request, isCounted)
+		r.queryMember(r.candidates[0], r.request, isCounted)
 		if isCounted {
 			missingCount--
 		}
@@ -297,7 +297,7 @@ func (r *round) askFurtherMembers() {
 	for slot := range (overdue &^ r.repeated).All() {
 		if r.voters[slot].replyTime != 0 && overdue.Count() <= r.answered.Count() {
 			r.repeated = r.repeated.With(slot)
-			r.askMember(slot, r.request, false)
+			r.queryMember(slot, r.request, false)
 		}
 	}
 }
@@ -318,7 +318,7 @@ func (r *round) finishReads(indexes []int, isComplete bool) {
 	r.updateUseful()
 	for _, index := range indexes {
 		if relay := r.reads[index].relay; relay != nil {
-			s.judgeLeader(relay, duration, isComplete)
+			s.rateLeader(relay, duration, isComplete)
 		}
 	}
 }
@@ -349,8 +349,8 @@ func (r *round) rateMembers() {
 	for _, voters := range r.usefulByRead {
 		useful |= voters
 	}
-	isLeaderAtFault := (r.asked &^ useful).Count() > r.config.FaultLimit()
-	for slot := range r.asked.All() {
+	isLeaderAtFault := (r.queried &^ useful).Count() > r.config.FaultLimit()
+	for slot := range r.queried.All() {
 		if useful.Has(slot) || !isLeaderAtFault {
 			r.voters[slot].addOutcome(useful.Has(slot), r.startedAt, r.server.env.Now())
 		}

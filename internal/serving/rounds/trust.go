@@ -19,7 +19,7 @@ const (
 	lossWeight, scoreDecay, suspectScore = 0.25, 31.0 / 32, 1
 	// A suspicion lasts maxSuspicion. That of a leader that was only slow lasts minSuspicion, and four times as long at each repetition.
 	minSuspicion, maxSuspicion = time.Minute, 30 * time.Minute
-	// An accusation adds up to accusationWeight to the distrust of each suspect, and accusationBudget in all. Faulty monitors
+	// An accusation adds up to accusationWeight to the suspicion weight of each suspect, and accusationBudget in all. Faulty monitors
 	// are a minority, so they cannot put as much on each honest leader as the honest ones put on each of them.
 	accusationWeight, accusationBudget = 20, 60
 	// A monitor that accuses itself has overloadWeight. Less does not affect a pooled read, because one lost or
@@ -58,12 +58,12 @@ type announcement struct {
 	dueAt   time.Duration
 }
 
-// distrust holds the weight of the accusations against each slot.
-type distrust [ring.MaxGroupSize]int
+// suspicionWeights holds the weight of the accusations against each slot.
+type suspicionWeights [ring.MaxGroupSize]int
 
 // rateCandidates sums the accusations in config. The local suspicions count no more than those of others, because entries
 // that disagree cause a round at each of their leaders.
-func (s *Server) rateCandidates(config *ring.Config) (weights distrust) {
+func (s *Server) rateCandidates(config *ring.Config) (weights suspicionWeights) {
 	for slot := range config.Monitors().All() {
 		accuser := config.Members[slot].ID
 		suspects := s.findAccusation(accuser)
@@ -79,7 +79,7 @@ func (s *Server) rateCandidates(config *ring.Config) (weights distrust) {
 }
 
 // sortSlots sorts slots by their weights. It keeps the order of those with at most tolerance.
-func (d *distrust) sortSlots(slots []int, tolerance int) []int {
+func (d *suspicionWeights) sortSlots(slots []int, tolerance int) []int {
 	slices.SortStableFunc(slots, func(a, b int) int { return cmp.Compare(max(d[a], tolerance), max(d[b], tolerance)) })
 	return slots
 }
@@ -92,8 +92,8 @@ func (s *Server) findAccusation(accuser identity.ID) []identity.ID {
 	return nil
 }
 
-// isDispensable reports whether the local link is congested while most monitors of config are not overloaded.
-func (s *Server) isDispensable(config *ring.Config) bool {
+// shouldYieldRounds reports whether the local link is congested while most monitors of config are not overloaded.
+func (s *Server) shouldYieldRounds(config *ring.Config) bool {
 	if !s.transport.IsLinkCongested() {
 		return false
 	}
@@ -176,8 +176,8 @@ func (s *Server) countFailure(r *relay, weight float64) *leaderState {
 	return state
 }
 
-// judgeLeader compares a late relay with a local round that took roundTime.
-func (s *Server) judgeLeader(r *relay, roundTime time.Duration, isComplete bool) {
+// rateLeader compares a late relay with a local round that took roundTime.
+func (s *Server) rateLeader(r *relay, roundTime time.Duration, isComplete bool) {
 	state := &s.openPeer(r.leader).asLeader
 	switch {
 	case !r.isLate:

@@ -90,12 +90,12 @@ func (c *rangeCopy) stop() {
 
 // startCheck skips the next pass if the store is nearly current, as after a restart. A pass waits for each silent member that it asks.
 func (c *rangeCopy) startCheck(subscriber *copySubscriber) {
-	s, asked, pendingCount, nearCount := c.service, ring.Slots(0), checkedMemberCount, 0
+	s, queried, pendingCount, nearCount := c.service, ring.Slots(0), checkedMemberCount, 0
 	config, scope := subscriber.buildSource()
 	picker := s.NewPicker(config)
 	for index := range checkedMemberCount {
-		slot := picker.PickSlot(asked)
-		asked = asked.With(slot)
+		slot := picker.PickSlot(queried)
+		queried = queried.With(slot)
 		comparison := Comparison{Source: config.Contact(slot), Scope: scope, Prefix: c.prefix, Base: s.Store.Snapshot(), UsesSketch: true, IsApproximate: true, MaxNewerCount: maxNearCount}
 		c.parts[index] = s.Compare(comparison, func(_ Difference, err error) {
 			pendingCount--
@@ -136,7 +136,7 @@ func (c *rangeCopy) startPart(index, failureCount int) {
 	s, subscriber := c.service, c.subscribers[(len(c.subscribers)-1+failureCount)%len(c.subscribers)]
 	config, scope := subscriber.buildSource()
 	if subscriber.picker == nil || subscriber.picker.Config != config {
-		subscriber.picker = &Picker{Config: config, service: s, untried: config.AllSlots(), sparesMonitors: 2*config.Reachable().Count() <= config.Size()}
+		subscriber.picker = &Picker{Config: config, service: s, untried: config.AllSlots(), avoidsMonitors: 2*config.Reachable().Count() <= config.Size()}
 	}
 	picker := subscriber.picker
 	// A list is too long for a relay, unless the reachable members are gone or not ready.

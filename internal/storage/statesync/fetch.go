@@ -159,9 +159,9 @@ func (f *fetch) requestBatch(worker, missCount int) bool {
 	request, sentAt := buildBatchRequest(batch), s.Env.Now()
 	request.Bulk, request.IsBackground = options.Bulk, options.Bulk && f.owner.isBackground()
 	request.IsOptional = request.IsBackground && picker.maySpareMore()
-	picker.asked = picker.asked.With(slot)
+	picker.queried = picker.queried.With(slot)
 	f.workers[worker] = picker.window.call(s, picker.Config.Contact(slot), request, options, func(reply message.Message, err error) {
-		picker.asked = picker.asked.Without(slot)
+		picker.queried = picker.queried.Without(slot)
 		if _, isBusy := reply.(*message.Busy); isBusy && request.IsOptional {
 			picker.spare(slot)
 			f.queue = append(batch, f.queue...)

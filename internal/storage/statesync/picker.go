@@ -29,15 +29,15 @@ type Picker struct {
 	responsive ring.Slots
 	// spared are the members that were slow or busy. Faulty members claim to be neither, so it holds at most a third of all.
 	spared ring.Slots
-	// asked are the members whose batch is pending. A slow one would get several before its first reply.
-	asked ring.Slots
+	// queried are the members whose batch is pending. A slow one would get several before its first reply.
+	queried ring.Slots
 	// usualDuration is a moving average of the durations of batches.
 	usualDuration time.Duration
 	window        window
 	// untried are the members behind a relay that may be picked once, because a transfer can open a direct path.
 	untried ring.Slots
-	// sparesMonitors prefers the other members. If most are behind NAT, the monitors carry all their traffic.
-	sparesMonitors bool
+	// avoidsMonitors prefers the other members. If most are behind NAT, the monitors carry all their traffic.
+	avoidsMonitors bool
 }
 
 // NewPicker returns a Picker for config.
@@ -76,10 +76,10 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 	}
 	prefer(direct, minDirectCount)
 	prefer(direct&^p.spared, minDirectCount/2)
-	if p.sparesMonitors {
+	if p.avoidsMonitors {
 		prefer(direct&^p.Config.Monitors(), minDirectCount/2)
 	}
-	prefer(direct&^p.asked, 1)
+	prefer(direct&^p.queried, 1)
 	slot := slices.Collect(usable.All())[p.service.Env.Random().IntN(usable.Count())]
 	p.untried = p.untried.Without(slot)
 	return slot

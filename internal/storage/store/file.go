@@ -83,7 +83,8 @@ func (d *FileDisk) openFiles(directory string) error {
 	if err != nil {
 		return err
 	}
-	if d.header, err = openTrackedFile(filepath.Join(directory, headerFileName)); err != nil {
+	d.header, err = openTrackedFile(filepath.Join(directory, headerFileName))
+	if err != nil {
 		return err
 	}
 	// On Windows, the lock would block the writes of d.header, and an open file cannot be deleted.
@@ -92,7 +93,8 @@ func (d *FileDisk) openFiles(directory string) error {
 			return err
 		}
 	}
-	if d.marker, err = openMarker(directory); err != nil {
+	d.marker, err = openMarker(directory)
+	if err != nil {
 		return err
 	}
 	return d.log.openExisting()
@@ -108,7 +110,8 @@ func acquireLock(lock *flock.Flock) error {
 
 // Load implements Disk. It syncs the files, which a killed process may have left in the page cache.
 func (d *FileDisk) Load() (contents Contents, err error) {
-	if contents.Header, err = io.ReadAll(io.NewSectionReader(d.header, 0, maxHeaderFileSize)); err != nil {
+	contents.Header, err = io.ReadAll(io.NewSectionReader(d.header, 0, maxHeaderFileSize))
+	if err != nil {
 		// An unreadable header is lost. Its block must be released before it can be written again.
 		if truncateErr := d.header.truncateDurably(0); truncateErr != nil {
 			return Contents{}, errors.Join(err, truncateErr)

@@ -144,17 +144,20 @@ func (s *Store) applyFrame(f frame, offset int64) (err error) {
 	switch f.kind() {
 	case frameRecord:
 		var r record.Record
-		if err = wire.Decode(f.payload(), &r); err == nil && !r.IsObsoleteBallot() {
+		err = wire.Decode(f.payload(), &r)
+		if err == nil && !r.IsObsoleteBallot() {
 			s.indexRecord(describeRecord(&r), at)
 		}
 	case frameState:
 		var state stateChange
-		if err = wire.Decode(f.payload(), &state); err == nil && !strings.HasPrefix(state.name, obsoleteStatePrefix) {
+		err = wire.Decode(f.payload(), &state)
+		if err == nil && !strings.HasPrefix(state.name, obsoleteStatePrefix) {
 			s.indexState(&state, at)
 		}
 	case frameDeleteOutside:
 		var keep prefixList
-		if err = wire.Decode(f.payload(), &keep); err == nil {
+		err = wire.Decode(f.payload(), &keep)
+		if err == nil {
 			s.index.deleteOutside(keep, keyspace.Prefix{})
 		}
 	case frameReset:

@@ -49,12 +49,12 @@ func (f *fixture) runSession(recordCount int, missingShare float64) float64 {
 
 func TestOnlyASenderThatOmitsManyMembersPays(t *testing.T) {
 	for _, recordCount := range []int{8, 24, 1000} {
-		for missingShare, paysWork := range map[float64]bool{0: false, 0.02: false, 0.25: true, 0.7: true} {
+		for missingShare, needsWork := range map[float64]bool{0: false, 0.02: false, 0.25: true, 0.7: true} {
 			f, maxPressure := newFixture(t), 0.0
 			for range 100 {
 				maxPressure = max(maxPressure, f.runSession(recordCount, missingShare))
 			}
-			assert.Equal(t, paysWork, maxPressure > 0, "%d records for each session, missing share %v", recordCount, missingShare)
+			assert.Equal(t, needsWork, maxPressure > 0, "%d records for each session, missing share %v", recordCount, missingShare)
 			assert.Zero(t, f.GetPressure(writedebt.NewAccount(config, identity.ID{2}, netip.AddrPort{}, true)))
 		}
 	}

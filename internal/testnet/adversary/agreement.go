@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	// One agreement has one ranking and many votes, so the count of mirrored votes shows no occasion for a rival.
+	// One agreement has one ranking and many votes, so the count of mirrored votes shows no occasion for a conflicting decision.
 	registerTactic(tactic{strategy: "equivocate", name: "mirrored_vote", precondition: "agreement", onRequest: mirrorVotes, onSend: suppressOwnVote, isOneWay: true})
 	registerTactic(tactic{strategy: "stall_coordination", name: "withheld_statement", onSend: withholdStatements, onReply: withholdFacts})
 	registerTactic(tactic{strategy: "stall_coordination", name: "hidden_decision", precondition: "decision", onSend: withholdDecision, onReply: withholdSuccessor})
@@ -88,7 +88,7 @@ func withholdFacts(_ *Colluder, request *rpc.Request, reply message.Message) boo
 // may then decide while the others go on to later rounds.
 func withholdDecision(c *Colluder, to ring.Contact, m message.Message) bool {
 	if update, isUpdate := m.(*message.Update); isUpdate && len(update.Related) > 0 {
-		return c.isHiding() && !c.isColluder(to.ID)
+		return c.isWithholding() && !c.isColluder(to.ID)
 	}
 	s := c.matchClaim(m, ring.ClaimPrecommit)
 	if s == nil || c.isColluder(to.ID) {
@@ -105,11 +105,11 @@ func withholdDecision(c *Colluder, to ring.Contact, m message.Message) bool {
 func withholdSuccessor(c *Colluder, request *rpc.Request, reply message.Message) bool {
 	switch reply.(type) {
 	case *message.Update, *message.Description, *message.RouteReply:
-		return c.isHiding() && !c.isColluder(request.From)
+		return c.isWithholding() && !c.isColluder(request.From)
 	}
 	return false
 }
 
-func (c *Colluder) isHiding() bool {
+func (c *Colluder) isWithholding() bool {
 	return slices.ContainsFunc(c.memberships, func(s *membership) bool { return c.env.Now() < s.withheldUntil })
 }

@@ -32,7 +32,7 @@ func init() {
 	registerTactic(tactic{strategy: "deny_existence", name: "empty_ack", precondition: "shared read", onReply: withholdValues})
 	registerTactic(tactic{strategy: "misroute", name: "false_ack", precondition: "shared read", onReply: falsifyAck})
 	registerTactic(tactic{strategy: "delay", name: "false_standby", precondition: "shared read", onReply: claimStandby})
-	registerTactic(tactic{strategy: "delay", name: "hastened_round", precondition: "shared read", onSend: hastenRound})
+	registerTactic(tactic{strategy: "delay", name: "hastened_round", precondition: "shared read", onSend: backdateRound})
 	registerTactic(tactic{strategy: "misroute", name: "accused_leader", precondition: "accusation", isOneWay: true, onRequest: accuseInReturn, onSend: withholdAccusation})
 	registerTactic(tactic{strategy: "identity_grinding", name: "useless_rounds", precondition: "accusation", isOneWay: true, onRequest: ignoreAccusation})
 	registerTactic(tactic{strategy: "forge", name: "invalid_tag", precondition: "round", onReply: markRound(corruptTags)})
@@ -215,8 +215,8 @@ func claimStandby(_ *Colluder, request *rpc.Request, reply message.Message) bool
 	return isAck || isResult
 }
 
-// hastenRound relays a read as if it were long overdue, so that its round is shared with few others.
-func hastenRound(c *Colluder, to ring.Contact, m message.Message) bool {
+// backdateRound relays a read as if it were long overdue, so that its round is shared with few others.
+func backdateRound(c *Colluder, to ring.Contact, m message.Message) bool {
 	relayed, isRelayed := m.(*message.RelayedRead)
 	if isRelayed {
 		falsified := *relayed

@@ -17,15 +17,15 @@ func init() {
 const (
 	// maxGrindAttempts bounds the names that a colluder tries for one record.
 	maxGrindAttempts = 1 << 14
-	// ticksPerGroundRecord spaces the writes. The request_flood event covers higher rates.
-	ticksPerGroundRecord = 12
+	// ticksPerGrindingWrite spaces the writes. The request_flood event covers higher rates.
+	ticksPerGrindingWrite = 12
 )
 
 // fillTargetGroup searches for an owner key and a name whose record key is in the group of a
 // target key, and writes a record of the largest size there. Member keys do not affect placement,
 // so records are all that a search for keys can aim at a group.
 func fillTargetGroup(c *Colluder) bool {
-	if len(c.plan.TargetKeys) == 0 || c.env.Random().IntN(ticksPerGroundRecord) != 0 {
+	if len(c.plan.TargetKeys) == 0 || c.env.Random().IntN(ticksPerGrindingWrite) != 0 {
 		return false
 	}
 	target := pickRandom(c, c.plan.TargetKeys)

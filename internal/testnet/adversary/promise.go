@@ -50,7 +50,7 @@ func withholdConflict(c *Colluder, request *rpc.Request, reply message.Message) 
 	return c.castVote(request, write, vote, nil)
 }
 
-// omitContestingVotes, as a forwarder, passes on neither the votes that report a rival nor that rival.
+// omitContestingVotes, as a forwarder, passes on neither the votes that report a conflict nor the conflicting entry.
 func omitContestingVotes(_ *Colluder, request *rpc.Request, reply message.Message) bool {
 	batch, isBatch := reply.(*message.VoteBatch)
 	isContesting := func(set message.VoteSet) bool { return set.Standing == message.StandingContested }

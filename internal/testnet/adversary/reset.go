@@ -43,7 +43,7 @@ func discardLoad(_ *Colluder, request *rpc.Request) bool {
 }
 
 // imitateLoader takes the loader's next steps under the colluder's own key: it opens a group that is still loading, gives it
-// a forged record, and asks the supervisor for a rival group.
+// a forged record, and asks the supervisor for a conflicting group.
 func imitateLoader(c *Colluder, request *rpc.Request) bool {
 	load, isLoad := request.Message.(*message.Load)
 	if !isLoad || len(load.Records) == 0 || c.env.Random().IntN(2) == 0 {

@@ -156,7 +156,8 @@ func (l *Loader) TrySample() (draft *ring.Config, err error) {
 func (l *Loader) TryStart(draft *ring.Config) (err error) {
 	l.runStep(func(finish func()) {
 		l.Driver.StartGroup(draft, func(proof *ring.Proof, result error) {
-			if err = result; err == nil {
+			err = result
+			if err == nil {
 				l.First = proof
 			}
 			finish()

@@ -45,7 +45,8 @@ func (r *run) restoreRing() bool {
 	}
 	r.waitUntil(registrationDelay, func() bool { return false })
 	r.startCommand(loader.Request{Prefixes: []keyspace.Prefix{{}}, Archive: backup, MembersGone: true, AcceptRollback: true})
-	if unfinished := r.waitForCommands(); len(unfinished) > 0 {
+	unfinished := r.waitForCommands()
+	if len(unfinished) > 0 {
 		r.reportUnavailability("restore unfinished", unfinished)
 		return false
 	}

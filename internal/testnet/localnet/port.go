@@ -46,10 +46,12 @@ func reservePorts(count int) ([]*reservedPort, error) {
 
 func reservePort(number uint16) (port *reservedPort, err error) {
 	port = &reservedPort{address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), number)}
-	if port.udp, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(port.address)); err != nil {
+	port.udp, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(port.address))
+	if err != nil {
 		return nil, err
 	}
-	if port.tcp, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(port.address)); err != nil {
+	port.tcp, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(port.address))
+	if err != nil {
 		_ = port.udp.Close()
 		return nil, err
 	}

@@ -59,13 +59,15 @@ func Up(ctx context.Context, options Options) (processes []Process, err error) {
 	if options.SupervisorCount < 1 || options.SupervisorCount > ring.MaxSupervisors {
 		return nil, fmt.Errorf("got %d supervisors, expected 1 to %d", options.SupervisorCount, ring.MaxSupervisors)
 	}
-	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+	options.Directory, err = filepath.Abs(options.Directory)
+	if err != nil {
 		return nil, err
 	}
 	var ports []*reservedPort
 	processes, err = loadStoppedNetwork(ctx, options)
 	if errors.Is(err, fs.ErrNotExist) {
-		if ports, err = reservePorts((options.SupervisorCount + options.PeerCount) * portsPerProcess); err != nil {
+		ports, err = reservePorts((options.SupervisorCount + options.PeerCount) * portsPerProcess)
+		if err != nil {
 			return nil, err
 		}
 		defer releasePorts(ports)

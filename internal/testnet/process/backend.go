@@ -114,7 +114,8 @@ func (b *Backend) createFiles(machine shard.Shard) (err error) {
 		return err
 	}
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC | os.O_APPEND
-	if b.logFile, err = os.OpenFile(filepath.Join(b.options.Directory, LogFileName), flags, fileio.PublicMode); err != nil {
+	b.logFile, err = os.OpenFile(filepath.Join(b.options.Directory, LogFileName), flags, fileio.PublicMode)
+	if err != nil {
 		return err
 	}
 	if machine.IsPartial() { // The same command finds the disks again after a power loss.
@@ -192,7 +193,7 @@ func (b *Backend) post(id driver.ProcessID, action func(*machine) error) {
 	})
 }
 
-func (b *Backend) postInfallible(id driver.ProcessID, action func(*machine)) {
+func (b *Backend) postAction(id driver.ProcessID, action func(*machine)) {
 	b.post(id, func(m *machine) error {
 		action(m)
 		return nil
@@ -200,7 +201,7 @@ func (b *Backend) postInfallible(id driver.ProcessID, action func(*machine)) {
 }
 
 func (b *Backend) send(id driver.ProcessID, c command) {
-	b.postInfallible(id, func(m *machine) { m.send(c) })
+	b.postAction(id, func(m *machine) { m.send(c) })
 }
 
 // Start implements driver.Backend.
@@ -215,18 +216,18 @@ func (b *Backend) Start(spec driver.ProcessSpec) {
 }
 
 // Kill implements driver.Backend.
-func (b *Backend) Kill(id driver.ProcessID) { b.postInfallible(id, (*machine).kill) }
+func (b *Backend) Kill(id driver.ProcessID) { b.postAction(id, (*machine).kill) }
 
 // Stop implements driver.Backend.
-func (b *Backend) Stop(id driver.ProcessID) { b.postInfallible(id, (*machine).stop) }
+func (b *Backend) Stop(id driver.ProcessID) { b.postAction(id, (*machine).stop) }
 
 // Pause implements driver.Backend.
 func (b *Backend) Pause(id driver.ProcessID, clocks driver.StoppedClocks) {
-	b.postInfallible(id, func(m *machine) { m.pause(clocks) })
+	b.postAction(id, func(m *machine) { m.pause(clocks) })
 }
 
 // Resume implements driver.Backend.
-func (b *Backend) Resume(id driver.ProcessID) { b.postInfallible(id, (*machine).resume) }
+func (b *Backend) Resume(id driver.ProcessID) { b.postAction(id, (*machine).resume) }
 
 // SetConditions implements driver.Backend.
 func (b *Backend) SetConditions(id driver.ProcessID, conditions link.Conditions) {

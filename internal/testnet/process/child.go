@@ -115,12 +115,14 @@ func (c *child) start() (err error) {
 	c.logger = newLogger(os.Stderr, c.LogLevel, network).With("process", c.Spec.ID)
 	model := link.New(c.Setup.NewTopology(), c.Spec.Profile, uint64(network.now()))
 	model.SetConditions(c.Spec.Conditions)
-	if c.socket, err = listenEmulated(c.Spec.Profile.Site, model, socketPlan{c.Setup.Shard, c.BasePort}, network); err != nil {
+	c.socket, err = listenEmulated(c.Spec.Profile.Site, model, socketPlan{c.Setup.Shard, c.BasePort}, network)
+	if err != nil {
 		return err
 	}
 	c.streams.Dial = c.socket.dialStream
 	if c.Spec.Kind != driver.KindClient && model.IsListening(model.Address()) {
-		if c.streams.Listener, err = c.socket.listenStreams(); err != nil {
+		c.streams.Listener, err = c.socket.listenStreams()
+		if err != nil {
 			return err
 		}
 	}
@@ -183,7 +185,8 @@ func (c *child) startDaemon() (err error) {
 		}
 		return transport
 	}
-	if c.daemon, err = daemon.Start(options); err != nil {
+	c.daemon, err = daemon.Start(options)
+	if err != nil {
 		return err
 	}
 	c.host = c.daemon

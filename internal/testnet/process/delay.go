@@ -83,7 +83,8 @@ func (q *delayQueue) computeDelay() time.Duration {
 // pop waits until a datagram is due, or until close. The payload of the result is in buffer.
 func (q *delayQueue) pop(buffer []byte) (datagram envelope, isOpen bool) {
 	for {
-		if datagram, isDue := q.popIfDue(buffer); isDue {
+		datagram, isDue := q.popIfDue(buffer)
+		if isDue {
 			return datagram, true
 		}
 		if !q.wakeTimer.Wait() {

@@ -62,7 +62,8 @@ func newClient(source netip.Addr) *http.Client {
 func (m *Machine) call(ctx context.Context, timeout time.Duration, index int, path string, request, response any) (err error) {
 	var body []byte
 	if request != nil {
-		if body, err = encodeMessage(request); err != nil {
+		body, err = encodeMessage(request)
+		if err != nil {
 			return err
 		}
 	}

@@ -83,7 +83,8 @@ func convertNumber(value any) (float64, error) {
 func convertNumbers(table map[string]any) (numbers map[string]float64, err error) {
 	numbers = map[string]float64{}
 	for key, value := range table {
-		if numbers[key], err = convertNumber(value); err != nil {
+		numbers[key], err = convertNumber(value)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
 		}
 	}

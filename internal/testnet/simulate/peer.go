@@ -42,7 +42,8 @@ func StartPeer(options PeerOptions) (p *Peer, err error) {
 	if options.Disk == nil && nodeOptions.Key == nil {
 		nodeOptions.Key = identity.GenerateKey(p.Host.Random())
 	} else if options.Disk != nil {
-		if nodeOptions.Store, err = openStore(p.Host, options.Disk); err != nil {
+		nodeOptions.Store, err = openStore(p.Host, options.Disk)
+		if err != nil {
 			return nil, err
 		}
 		nodeOptions.Key = node.LoadKey(nodeOptions.Store, p.Host.Random())
@@ -56,7 +57,8 @@ func StartPeer(options PeerOptions) (p *Peer, err error) {
 			return p.Colluder.Wrap(p.Host, nodeOptions.Key, transport)
 		}
 	}
-	if p.Node, err = node.New(nodeOptions); err != nil {
+	p.Node, err = node.New(nodeOptions)
+	if err != nil {
 		return nil, err
 	}
 	adversary.AcceptEmulatedWork(p.Node)

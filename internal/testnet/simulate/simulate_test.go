@@ -74,7 +74,7 @@ func TestSeedReproducesColdClientsWithAllStrategies(t *testing.T) {
 }
 
 // A run has too few agreements to give each of several tactics the first rank. A tactic that is named must act.
-func TestEachTacticOfAgreementActsWithoutRivals(t *testing.T) {
+func TestEachTacticOfAgreementActsWithoutConflictingDecisions(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
 	for _, tactic := range []string{"mirrored_vote", "hidden_decision"} {

@@ -118,7 +118,8 @@ func (e *streamEnd) transmit(receiver *process, payloadBytes int, onArrival func
 		if delay := sender.link.GetSegmentDelay(sender.lane.Now()); delay > 0 {
 			return delay
 		}
-		if packet, isSent := sender.link.SendSegment(sender.lane.Now(), &e.flow, payloadBytes); isSent {
+		packet, isSent := sender.link.SendSegment(sender.lane.Now(), &e.flow, payloadBytes)
+		if isSent {
 			e.backend.chargeSegment(sender)
 			// An arrival touches both ends, so it runs in the driver's lane.
 			sender.lane.post(driverLane, packet.ArrivesAt, func() { e.deliver(receiver, packet, onArrival) })
