@@ -61,6 +61,8 @@ func (a *Agent) Handle(request driver.Request, emit func(driver.Reply)) {
 		a.storeRecords(request, reply)
 	case driver.ActionRegister:
 		a.registerAgain(request.Timeout)
+	case driver.ActionInspect:
+		a.inspectStores(request, reply)
 	case driver.ActionStatus:
 		reply(driver.Reply{Status: a.getStatus()})
 	case driver.ActionRoutes:
@@ -141,8 +143,10 @@ func (a *Agent) getStatus() *driver.Status {
 	status := &driver.Status{Registered: nodeStatus.Registered, StoredBytes: nodeStatus.ByteCount, Messages: map[string]driver.Traffic{}}
 	status.Freezes = a.freezes.takeFreezes()
 	for _, m := range nodeStatus.Memberships {
+		recordCount, _ := a.node.Groups.Store().Usage(m.Config.Prefix)
 		status.Memberships = append(status.Memberships, driver.Membership{
 			Ref: m.Config.Ref, GroupSize: m.Config.Size(), Ready: m.Ready, Active: m.Active, Retired: m.Retired,
+			Stage: m.State, IsStalled: m.Stalled, SuspectCount: m.Suspects.Count(), RecordCount: recordCount,
 		})
 	}
 	for name, traffic := range a.node.Transport.Stats().Sent {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"pollen.example/pollen/internal/testnet/report"
 )
 
 // The audit keeps one lookup outstanding for each peersPerAuditLookup peers, and at least
@@ -13,6 +15,8 @@ const (
 	minAuditLookups     = 16
 	// maxAuditWait is how long one key may hold up the next, so that the audit of a failed network ends.
 	maxAuditWait = time.Second
+	// maxInspectionCount limits the unreadable keys for which one machine asks the members' stores.
+	maxInspectionCount = 4
 )
 
 // auditKeys reads every key that was written after the preload, and a sample of the others, on the
@@ -56,9 +60,12 @@ func (d *driver) auditKey(k *key, deadline time.Duration, onDone func()) {
 	switch {
 	case client != nil:
 		d.sendLookup(&operation{client: client, keys: []*key{k}, start: d.backend.Now(), onDone: func(reply *Reply) {
-			if reply.hasRecord() || d.backend.Now() > deadline {
+			switch {
+			case reply.hasRecord():
 				onDone()
-			} else {
+			case d.backend.Now() > deadline:
+				d.inspectStores(client, k, reply.describeFailure(), onDone)
+			default:
 				retry()
 			}
 		}})
@@ -67,4 +74,26 @@ func (d *driver) auditKey(k *key, deadline time.Duration, onDone func()) {
 	default:
 		retry()
 	}
+}
+
+// inspectStores records how many members hold k, whose last lookup by client has ended with failure. That tells a lost
+// write from an unavailable range.
+func (d *driver) inspectStores(client *process, k *key, failure string, onDone func()) {
+	index := len(d.measured.UnreadableKeys)
+	if index == maxInspectionCount || !client.isOnline() {
+		onDone()
+		return
+	}
+	d.measured.UnreadableKeys = append(d.measured.UnreadableKeys, report.UnreadableKey{Position: k.position, Name: k.String(), Error: failure})
+	d.sendRequest(&operation{client: client, start: d.backend.Now(), onDone: func(reply *Reply) {
+		if unreadable := &d.measured.UnreadableKeys[index]; reply.isOK() {
+			unreadable.Route, unreadable.AnswerCount = reply.Route, len(reply.Versions)
+			for _, version := range reply.Versions {
+				if version.Sequence >= max(k.savedSequence, 1) {
+					unreadable.HolderCount++
+				}
+			}
+		}
+		onDone()
+	}}, Request{Action: ActionInspect, Key: k.position, Timeout: writeTimeout})
 }

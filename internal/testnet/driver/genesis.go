@@ -179,7 +179,7 @@ func (d *driver) waitForRing(onReady func()) {
 	lastIncompleteAt := d.backend.Now()
 	var poll func()
 	poll = func() {
-		d.pollPeers(setupPollInterval, false, func() {
+		d.pollPeers(setupPollInterval, false, d.recordStatus, func() {
 			now := d.backend.Now()
 			isServing, isComplete, summary := d.assessGenesis()
 			if !isServing {

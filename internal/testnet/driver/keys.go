@@ -35,6 +35,8 @@ type key struct {
 	// lastSent is the version that a write sent last, and lastWriteStart the start of that write.
 	lastSent       Version
 	lastWriteStart time.Duration
+	// savedSequence is the highest that a write has saved.
+	savedSequence uint64
 }
 
 func (k *key) String() string { return k.owner.id.String() + "/" + k.name }

@@ -37,22 +37,35 @@ func (d *driver) startMonitor() {
 		d.scheduleUnlessDown(at, func() {
 			d.measureMachine()
 			d.pollSupervisor()
-			d.pollPeers(interval, at == 0 || at == duration, func() {
+			d.pollPeers(interval, at == 0 || at == duration, d.recordStatus, func() {
 				if health := d.recordPoll(at); at >= 0 {
 					d.logMeasurement(health)
 				}
 			})
 		})
 	}
+	d.scheduleAuditPoll(duration + interval)
+}
+
+// scheduleAuditPoll polls only the memberships, from at until the run ends.
+func (d *driver) scheduleAuditPoll(at time.Duration) {
+	interval := d.getPollInterval()
+	d.scheduleAt(at, func() {
+		recordMemberships := func(p *process, status *Status) { p.status.Memberships = status.Memberships }
+		d.pollPeers(interval, false, recordMemberships, func() {
+			d.measured.Polls = append(d.measured.Polls, d.collectPoll(at))
+			d.scheduleAuditPoll(at + interval)
+		})
+	})
 }
 
 // pollPeers spreads status requests over the first quarter of interval, so that they do not delay
 // lookups, and calls onPolled after half of it.
-func (d *driver) pollPeers(interval time.Duration, measureResources bool, onPolled func()) {
+func (d *driver) pollPeers(interval time.Duration, measureResources bool, record func(*process, *Status), onPolled func()) {
 	peers := d.filterProcesses((*process).isOnlinePeer)
 	for index, p := range peers {
 		d.backend.After(scaleDuration(interval/4, float64(index)/float64(len(peers))), func() {
-			d.requestStatus(p, measureResources, d.recordStatus)
+			d.requestStatus(p, measureResources, record)
 		})
 	}
 	d.backend.After(interval/2, onPolled)

@@ -259,6 +259,9 @@ func (d *driver) recordPuts(o *operation, versions []Version, outcome string) {
 	for index, version := range versions {
 		k, draft := o.keys[index], o.drafts[index]
 		d.writeEntry(o, k, version, history.Entry{Op: history.OpPut, Outcome: outcome, Deleted: draft.Kind == record.KindTombstone, Expiry: d.convertExpiry(draft)})
+		if outcome == history.Saved {
+			k.savedSequence = max(k.savedSequence, version.Sequence)
+		}
 		if outcome == history.Saved && !k.isSaved {
 			k.isSaved = true
 			d.publishKey(k)

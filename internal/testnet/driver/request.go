@@ -36,6 +36,9 @@ const (
 	ActionWatch
 	// ActionStore signs all Drafts like ActionPreload, and puts them into the store of the process.
 	ActionStore
+	// ActionInspect asks the members of the group of Key for their stored records. Reply.Versions has one version for each
+	// member that answers, which is zero if it lacks the key.
+	ActionInspect
 )
 
 // Request is one operation for a process.
@@ -102,7 +105,9 @@ type Reply struct {
 	Error    string
 	Status   *Status
 	Routes   []byte
-	Stages   *report.Stages
+	// Route names the configuration that ActionInspect has asked.
+	Route  string
+	Stages *report.Stages
 	// Trace has the events of a slow traced lookup.
 	Trace []string
 	// SentAt is when the process sent the reply, on the backend's clock. It is zero if the backend delivers it at once.
@@ -149,6 +154,12 @@ type Membership struct {
 	Ref                    ring.Ref
 	GroupSize              int
 	Ready, Active, Retired bool
+	// Stage is group.Status.State.
+	Stage        string
+	IsStalled    bool
+	SuspectCount int
+	// RecordCount is that of the range in the peer's store.
+	RecordCount uint64
 }
 
 // DeriveOwnerKey returns the key of the owner with an index in the run with seed.

@@ -24,6 +24,24 @@ func (p *process) countSlots() (slotCount int) {
 	return slotCount
 }
 
+// describeState returns the stage of m, with the properties that the stage does not imply.
+func (m *Membership) describeState(isColluder bool) string {
+	state := m.Stage
+	if m.Stage == "catching_up" && m.Active {
+		state += "+activated"
+	}
+	if m.Stage != "catching_up" && !m.Ready {
+		state += "+incomplete"
+	}
+	if m.IsStalled {
+		state += "+stalled"
+	}
+	if isColluder {
+		state += "+colluder"
+	}
+	return state
+}
+
 func (p *process) isOnlinePeer() bool { return p.spec.Kind == KindPeer && p.isOnline() }
 
 // collectPoll counts the slots in the last status of each online peer.
@@ -31,6 +49,7 @@ func (d *driver) collectPoll(at time.Duration) report.Poll {
 	peers := d.filterProcesses((*process).isOnlinePeer)
 	poll := report.Poll{
 		Time: at, Peers: len(peers), SlotsByNAT: map[string]int{}, FollowsDeparture: d.followsDeparture,
+		MachineCount: 1, IsAudit: at > d.scenario.Duration,
 	}
 	d.followsDeparture = false
 	for _, p := range peers {
@@ -38,6 +57,8 @@ func (d *driver) collectPoll(at time.Duration) report.Poll {
 			isActive := membership.Active && !membership.Retired
 			poll.Slots = append(poll.Slots, report.Slot{
 				Ref: membership.Ref, GroupSize: uint8(membership.GroupSize), IsActive: isActive, IsReadyColluder: membership.Ready && p.isColluder(),
+				IsWorking: membership.Stage == "active" && !membership.IsStalled, Peer: p.number, State: membership.describeState(p.isColluder()),
+				SuspectCount: uint8(membership.SuspectCount), RecordCount: membership.RecordCount,
 			})
 			if isActive && !p.isColluder() {
 				poll.SlotsByNAT[p.getNATName()]++

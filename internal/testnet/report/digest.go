@@ -109,6 +109,7 @@ func (c *Counters) merge(other *Counters) {
 	c.PeakNATMappings = max(c.PeakNATMappings, other.PeakNATMappings)
 	c.PeakStoredBytes = max(c.PeakStoredBytes, other.PeakStoredBytes)
 	c.AuditedKeys += other.AuditedKeys
+	c.UnreadableKeys = append(c.UnreadableKeys, other.UnreadableKeys...)
 	c.Supervisor = append(c.Supervisor, other.Supervisor...)
 	c.ProcessFailures = append(c.ProcessFailures, other.ProcessFailures...)
 	c.PausedSeconds = AddCounts(c.PausedSeconds, other.PausedSeconds)
@@ -129,13 +130,16 @@ func (p *Population) add(other Population) {
 	p.DiskFaultExits += other.DiskFaultExits
 }
 
-// replayPolls returns the health at each poll of the measurement, and the transitions.
-func (d *Digest) replayPolls() (series []Health, transitions Transitions) {
-	r := Ring{RingParameters: d.Ring}
+// replayPolls returns the health at each poll of the measurement, and the ring at its end.
+func (d *Digest) replayPolls() (series []Health, r Ring) {
+	r = Ring{RingParameters: d.Ring}
 	for _, at := range slices.Sorted(maps.Keys(d.Polls)) {
+		if d.Polls[at].IsAudit {
+			break
+		}
 		if health := r.Observe(d.Polls[at]); at >= 0 {
 			series = append(series, health)
 		}
 	}
-	return series, r.Transitions
+	return series, r
 }

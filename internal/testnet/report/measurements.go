@@ -49,7 +49,9 @@ type Counters struct {
 	// GCPercent is that of an honest peer process at the end.
 	GCPercent   int
 	AuditedKeys int
-	Supervisor  []Usage
+	// UnreadableKeys holds the first keys of each machine for which the audit got no record.
+	UnreadableKeys []UnreadableKey
+	Supervisor     []Usage
 	// State describes simulated peers with one slot. Only one machine simulates, so it is never merged.
 	State           Samples
 	ProcessFailures []string

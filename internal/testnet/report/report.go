@@ -78,6 +78,7 @@ type Report struct {
 	Setup           Setup                `json:"setup"`
 	Produced        Produced             `json:"produced"`
 	Notes           []string             `json:"notes,omitempty"`
+	Incidents       []Incident           `json:"incidents,omitempty"`
 	Timeline        []Row                `json:"timeline"`
 }
 
@@ -127,7 +128,7 @@ func Build(s *scenario.Scenario, m *Measurements, result *check.Result) *Report 
 func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missingMachines []int) *Report {
 	all := selection{To: s.Duration}
 	run := d.Intervals[all]
-	series, transitions := d.replayPolls()
+	series, finalRing := d.replayPolls()
 	r := &Report{
 		Version: formatVersion, Scenario: s.Name, Seed: s.Seed, Peers: s.PeerCount(), Backend: d.Backend, Hardware: describeHardware(),
 		Brief: Verdicts{true, []Verdict{}}, Product: Verdicts{true, []Verdict{}}, Check: result, MissingMachines: missingMachines,
@@ -141,10 +142,11 @@ func (d *Digest) BuildReport(s *scenario.Scenario, result *check.Result, missing
 		AuditedKeys: d.AuditedKeys, LookupStages: run.Stages.summarize(),
 		Upload: run.summarizeUploads(), Causes: run.summarizeCauses(), Messages: d.Messages,
 		PeakNATMappings: d.PeakNATMappings,
-		Groups:          summarizeGroups(series, transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
+		Groups:          summarizeGroups(series, finalRing.Transitions, s.Duration), AttackActions: d.AttackActions, Population: d.Population,
 		Supervisor: summarizeLoad(d.Supervisor, all), Machines: d.summarizeMachines(all),
 		ProcessFailures: d.ProcessFailures[:min(len(d.ProcessFailures), maxProcessFailures)],
 		Setup:           d.Setup, Produced: d.Produced.summarize(), Notes: d.Notes, Timeline: d.buildTimeline(s, series),
+		Incidents: d.listIncidents(finalRing.groups),
 	}
 	if len(d.Memory) > 0 {
 		r.Processes = &Processes{d.Memory.Quantiles(), d.OneSlotMemory.Quantiles(), d.CPU.Quantiles(), d.GCPercent}

@@ -20,6 +20,9 @@ type Poll struct {
 	SlotsByNAT map[string]int
 	// FollowsDeparture is set if an event caused a departure since the previous poll.
 	FollowsDeparture bool
+	// IsAudit is set after the measurement. Such a poll counts only for the incidents.
+	IsAudit      bool
+	MachineCount int
 }
 
 // Slot is one membership of one peer.
@@ -27,6 +30,13 @@ type Slot struct {
 	Ref                       ring.Ref
 	GroupSize                 uint8
 	IsActive, IsReadyColluder bool
+	// IsWorking is set if the member is complete and active, has no successor and reports no stall.
+	IsWorking bool
+	// The remaining fields only describe incidents. Peer is the number in the client names of the history.
+	SuspectCount uint8
+	Peer         int
+	State        string
+	RecordCount  uint64
 }
 
 // memberCounts describes one configuration.
@@ -51,6 +61,7 @@ func (p *Poll) countMembers() map[ring.Ref]memberCounts {
 func (p *Poll) merge(other Poll) {
 	p.Time, p.Peers = other.Time, p.Peers+other.Peers
 	p.FollowsDeparture = p.FollowsDeparture || other.FollowsDeparture
+	p.IsAudit, p.MachineCount = other.IsAudit, p.MachineCount+other.MachineCount
 	p.SlotsByNAT = AddCounts(p.SlotsByNAT, other.SlotsByNAT)
 	p.Slots = append(p.Slots, other.Slots...)
 }

@@ -47,6 +47,12 @@ func (r *Report) WriteSummary(output io.Writer) {
 	groups := r.Groups
 	printLine("Groups", "%d, %d full, at most %d colluders; %d reconfigurations (%.1f per group-hour), %d splits, %d merges, %d recoveries",
 		groups.Count, groups.Full, groups.MaxColluders, groups.Reconfigurations, groups.EpochsPerGroupHour, groups.Splits, groups.Merges, groups.Recoveries)
+	for _, incident := range r.Incidents {
+		if len(incident.UnreadableKeys) > 0 {
+			key := incident.UnreadableKeys[0]
+			printLine("Unreadable", "%s: %d of %d answering members hold the first key; see incidents in %s", incident.Range, key.HolderCount, key.AnswerCount, FileName)
+		}
+	}
 	if len(r.AttackActions) > 0 {
 		printLine("Colluders", "%.2f%% of the slots; %d strategies and tactics counted", 100*groups.ColluderSlotShare, len(r.AttackActions))
 	}
