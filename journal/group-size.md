@@ -49,5 +49,19 @@ The [placement simulation](placement.md) agrees with the formula's slot share, a
 | 12 | 28.2% | 690 | 4.4e-7 |
 | 16 | 42.4% | 3,800 | 0.23 |
 
-A simulation with the product's rules agrees: 3 groups after 8 hours, and 651 after 12. A population that halves meanwhile [roughly halves those times](../docs/guarantees.md#the-attacker).
+A simulation with the product's rules agrees: 3 groups after 8 hours, and 651 after 12. A population that halves meanwhile [roughly halves those times](../docs/guarantees.md#while-no-supervisor-runs).
 We did not extend them. Rotating from the old list would not help, because its honest candidates leave as fast as the members do. Only fresh samples would.
+
+## The attacker's share of addresses
+
+Computed from binomial tails, for 300,000 peers in 4,096 groups with 15% hourly churn. The share of slots is higher than that of addresses, because colluders never leave early.
+If half of the honest peers go offline at night, 5% becomes 9.5%.
+
+| Share of addresses | IPv4 addresses, in at least this many /24s | Share of slots | Expected groups with 22 colluders or more | With 43 or more |
+|--:|--:|--:|--:|--:|
+| 5% | 15,000 in 469 | 6.5% | 2e-7 | 5e-32 |
+| 10% | 30,000 in 938 | 12.9% | 0.035 | 5e-20 |
+| 15% | 45,000 in 1,407 | 19.0% | 11 | 2e-13 |
+| 30% | 90,000 in 2,813 | 36.4% | 2,800 | 0.002 |
+
+In a [supervisor outage](../reports/risk.txt), slots stop rotating and colluders accumulate. Refusing writes once the list is exhausted is the defence: when every honest member holds the latest version, a rollback needs 43 colluders.

@@ -66,3 +66,11 @@ A side effect: members that still copy their range now grant leases, so the rest
 A supervisor cannot know that it has relearned everything: if its file is outdated and every informed process is down, it sees an ordinary power cut. Requiring the word of
 22 members with a lease would close that, but would leave a network of one group read-only for ever after a power cut that costs the supervisor's disk.
 The guarantees state this and three other assumptions, and `fence_limits_test.go` shows each boundary.
+
+| Assumption | Why no protocol can do without it |
+|---|---|
+| During the wait, no 22 old members run and reach each other while cut off from all who know the reset | They see the same as in a supervisor outage, in which they go on writing |
+| A paused member has a clock that goes on, and clock rates are close | A virtual machine that is frozen with all its clocks sees no pause |
+| A supervisor with a new store starts from the newest network file, or hears of the reset within 5 minutes | It otherwise sees the same as after a power cut that has also cost its disk |
+| So does one on a disk image or on a directory that it has left for a copy, without the second option | Such a store passes for the current one |
+| A removed supervisor is stopped, and each added one is known | The command waits only for the supervisors that it knows |

@@ -6,6 +6,20 @@
 //
 // A call that arrives during a read of its key shares the next read, not the running one, so that
 // every vote is cast after the call began. docs/lookups.md explains the design.
+//
+// # Writes
+//
+// A member reports its record R, its highest fence F, and top, the highest of those and its promise. For a signed
+// record with version v, each condition below needs a quorum of one configuration. spec/register.pml is the model.
+//
+//	Call                                Sends its record if                  Succeeds if
+//	a put, at first                     top = v, and v's sequence is unique  F <= v
+//	a put that knows top, or a record   F <= v, and R is no revocation       F <= v
+//	signed with the next sequence
+//	a record with its own sequence      as a put at first                    R = top = v
+//	a conditional write                 F is its own, and the condition      F is its own or lower, at most one epoch
+//	                                    holds on a record of at least R      later; with its own sequence, also top = v
+//	a blob or a revocation              at once                              always
 package lookup
 
 import (

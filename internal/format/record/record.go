@@ -1,4 +1,12 @@
 // Package record defines owner-signed records and their total order.
+//
+// docs/records.md gives the public format. The other entries of a store have these keys, with bits counted from the highest:
+//
+//	promise, fence   the key of the name with bit 30, or bit 31, flipped; identity.Proof replaces the signature
+//	control record   SHA-256(owner ‖ 0xfe ‖ name), or 0xfd for an account, with those bits and bytes 4 to 19 cleared
+//	item             the control key with the ItemID in those bytes
+//
+// No range has a prefix of more than 24 bits, so the keys of one name or collection are in one group.
 package record
 
 import (

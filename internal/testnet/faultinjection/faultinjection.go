@@ -1,6 +1,19 @@
 // Package faultinjection tests the protocol with random faults. Each seed builds a ring of small groups
 // on virtual time, with colluders at the fault limit and a hostile scheduler, injects faults under
 // load while the invariant monitor runs, and then requires convergence and an audit.
+//
+// Some rings grow from four peers, and a third have NAT and address changes. Most faults start at a protocol step.
+//
+//   - Clients read, watch, put, delete and revoke. Bursts on one name mix puts, conditional writes and external
+//     signers. Writes are cancelled, time out or lose their record, and clients pause and have wrong clocks.
+//   - The faults are crashes, power cuts, pauses, clock steps, resizes, one-way and bridged partitions, outages and
+//     restores of one to four supervisors, and disks that are erased, old or restored file by file.
+//   - The operator resets any range, with the command killed at random steps, its state lost, or two at once. After
+//     the faults, it resets each range that has lost its majority or its orderer. It never discards records.
+//   - One seed in eight ends with an export and a restore on new machines. The old members then return in isolation.
+//
+// A seed that ends in an open bug is counted separately. The campaign also fails if those seeds and the excused ones
+// exceed 1% by more than six.
 package faultinjection
 
 import (

@@ -1,6 +1,14 @@
 // Package invariant checks the safety of a simulated network from the state of all its peers, and
-// tells a violation of the protocol from a run that has left the protocol's assumptions.
+// tells a violation of the protocol from a run that has left the protocol's assumptions. It requires that:
 //
+//   - no configuration has two successors, and every range serves again after the faults;
+//   - no quorum would vote below a saved write, or below the promise or fence of a sent one, and each new member holds
+//     the earlier ones, also after a reset;
+//   - a write sends at most one record, which outranks all that were sent before the call, and an error without an
+//     unknown outcome has had no effect;
+//   - no conditional write skips a saved write.
+//
+// Nothing excuses a forged record, a client that goes back to an older version, or a group that the product has weakened.
 // A range leaves the assumptions if a configuration has more faulty members than it
 // tolerates. A fault that takes its honest majority excuses only unavailability, and a recovery with too
 // many faulty members only wrong answers and what follows from them. A peer is faulty for the rest of the run once it has
