@@ -3,6 +3,33 @@
 Each entry records one decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time, and may name
 files that are now only in git history. The [manual](../README.md#manual) describes the present. Entries in *italics* are about designs that were replaced or rejected.
 
+## Design decisions
+
+Read these first. They explain why Pollen has its present form.
+
+| Decision | Entries |
+|---|---|
+| Groups have 64 members and tolerate 21 colluders | [Group size](group-size.md), [limits of the fault model](limits-of-the-fault-model.md) |
+| Groups fill their slots from random samples, and every slot rotates | [Placement](placement.md), [vacancy queues](vacancy-queues.md) |
+| A group decides its own successor by Byzantine agreement | [Reconfiguration](reconfiguration.md), [statements through collectors](statements.md) |
+| A handoff passes a signed Merkle root, and writes continue meanwhile | [Checkpoints](checkpoint.md), [joint acknowledgements](joint-acknowledgements.md) |
+| One pure function says when a member may vote | [One rule for votes](vote-permission.md) |
+| Each configuration names one orderer of its recovery | [One named orderer](named-orderer.md), [early orders](early-orders.md), [partial votes](partial-votes.md) |
+| One operation, signed by the root key, moves, repairs and restores ranges | [Resets](resets.md), [the write fence as a lease](write-lease.md) |
+| Every read asks a quorum, and depends on no clock | [Why certified reads went](certified-reads-removed.md) |
+| Reads share their rounds, and votes carry MACs | [Shared rounds](shared-rounds.md), [vote format](vote-format.md) |
+| Peers keep entry points for every group, instead of routing hop by hop | [The directory](directory.md) |
+| Promises order writes, in place of clocks | [Promises](promises.md), [one leader for each round](write-leader.md) |
+| Tombstones are never forgotten | [Tombstones](tombstones.md) |
+| Inboxes and accounts are sets of ordinary records | [Inboxes](inboxes.md), [accounts](accounts.md) |
+| The transport has no handshake, and addresses are hints | [No handshake](transport.md), [addresses as hints](addresses-as-hints.md) |
+| One policy handles overload | [One policy](overload-policy.md) |
+| The store is a checksummed log, and a restored peer takes a new identity | [The log](store.md), [damage and restores](damage-and-restores.md) |
+| Several supervisors share the work without agreement | [Several supervisors](several-supervisors.md) |
+| The daemon and the simulator run the same code | [Simulator](simulator.md) |
+
+## All decisions and measurements, by area
+
 | Area | Entries |
 |---|---|
 | Groups and admission | [Group size](group-size.md), [placement](placement.md), [vacancy queues](vacancy-queues.md), [limits of the fault model](limits-of-the-fault-model.md), [term length and transfer volume](transfer-volume.md), [growth](growth.md), [full groups in public networks](full-groups.md) |
@@ -64,7 +91,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Reads failed above 50 a second whenever certificates could not answer (U37)](fallback-limit.md)
 - [Restarted firewalled peers claimed to be public (U26)](firewalled-peer-claims-address.md)
 - [Floods from many addresses, and requests to aggregators (K26, K27)](floods-and-amplification.md)
-- [A restored supervisor let a recovered arbiter order a rival](forgotten-reservation.md)
+- [A restored supervisor let a recovered arbiter order a conflicting successor](forgotten-reservation.md)
 - [Colluders that had left a group could certify beside its recovery](former-members-certify.md)
 - [Frequent puts of one name time out](frequent-puts-of-one-name.md)
 - [A group without reachable members was lost for good](group-without-reachable-members.md)
