@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"bufio"
+	"encoding/base64"
 	"strings"
 	"testing"
 
@@ -82,10 +83,19 @@ func TestOverfullInboxIsUnavailableWithSomeEntries(t *testing.T) {
 	a.expect(t, 200, call{operation: "createInbox", target: path, body: `{"stranger_capacity": 1}`})
 	a.storeFlood(t, "flooded", floodSize)
 	ticket := decodeJSON[map[string]string](t, a.expect(t, 200, call{operation: "issueTicket", target: "/v1/inbox-tickets/self/flooded?label=bob"}).body)
-	id := decodeJSON[pollen.Entry](t, a.expect(t, 200, call{operation: "appendEntry", target: path + "?ticket=" + ticket["ticket"]}).body).ID
+	id := decodeJSON[pollen.Entry](t, a.expect(t, 200, call{operation: "appendEntry", target: path + "?ticket=" + ticket["ticket"], body: "contact"}).body).ID
 
 	list := call{operation: "listEntries", target: path}
-	require.Contains(t, a.expect(t, 503, list).body, id.String())
+	// The JavaScript client's test has a fake peer that sends these fields.
+	type listing struct {
+		Code    string              `json:"code"`
+		Entries []map[string]string `json:"entries"`
+	}
+	owner := decodeJSON[struct{ Owner string }](t, a.expect(t, 200, call{operation: "getStatus", target: "/v1/status"}).body).Owner
+	expectedEntry := map[string]string{"id": id.String(), "sender": owner, "value": base64.StdEncoding.EncodeToString([]byte("contact"))}
+	incomplete := decodeJSON[listing](t, a.expect(t, 503, list).body)
+	require.Equal(t, "unavailable", incomplete.Code)
+	require.Contains(t, incomplete.Entries, expectedEntry)
 	a.expect(t, 200, call{operation: "discardOverflow", target: "/v1/inbox-overflow/self/flooded"})
-	require.Contains(t, a.expect(t, 200, list).body, id.String())
+	require.Equal(t, []map[string]string{expectedEntry}, decodeJSON[listing](t, a.expect(t, 200, list).body).Entries)
 }

@@ -134,7 +134,7 @@ func TestRunReportsAFaultyStore(t *testing.T) {
 }
 
 func TestBacklogOfTheDriverNeitherCausesNorHidesAnUnansweredLookup(t *testing.T) {
-	for lookupTimeoutShare, isUnanswered := range map[float64]bool{1: false, 1.5: true} {
+	for lookupTimeoutShare, isUnanswered := range map[float64]bool{1: false, 1.2: true} {
 		backend := newFakeBackend(t)
 		backend.backlogDelay, backend.lookupTimeoutShare = 2*time.Second, lookupTimeoutShare
 		r, _ := runScenario(t, steadyScenario, backend)
