@@ -9,7 +9,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 )
 
-// Kind classifies a Event.
+// Kind classifies an Event.
 type Kind string
 
 // The kinds of Event.
