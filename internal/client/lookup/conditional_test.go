@@ -132,6 +132,37 @@ func TestOneOfSimultaneousConditionalPutsSucceeds(t *testing.T) {
 	}
 }
 
+// No writer stalls here, so each loser must learn that its write had no effect.
+func TestOneOfSimultaneousSignedConditionalRecordsIsSaved(t *testing.T) {
+	slowtest.Skip(t)
+	c := static.New(t)
+	proof := c.StartGroup("*", 1, c.AddMembers(4))
+	devices := []*static.Peer{c.AddReader(proof), c.AddReader(proof)}
+	for round := range 200 {
+		name, errs := fmt.Sprint("counter", round), map[*record.Record]error{}
+		for index, offset := range devices[0].Random().Perm(8) {
+			device, signed := devices[index%2], c.SignValue(name, uint64(1+offset))
+			options := requireVersion(nil)
+			options.AllowsNewer = true
+			device.After(time.Duration(index%2*round)*time.Millisecond, func() {
+				device.Client.Write([]*record.Record{signed}, options, func(err error) { errs[signed] = err })
+			})
+		}
+		require.True(t, c.RunUntil(time.Minute, func() bool { return len(errs) == 8 }))
+		var saved []*record.Record
+		for signed, err := range errs {
+			if err == nil {
+				saved = append(saved, signed)
+				continue
+			}
+			require.True(t, errors.Is(err, errChanged) || errors.Is(err, lookup.ErrSuperseded), "round %d: %v", round, err)
+			require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
+		}
+		require.Len(t, saved, 1, "round %d", round)
+		c.RequireRecord(devices[0], saved[0])
+	}
+}
+
 // startNearAndFarDevices returns a group whose record "pointer" is ahead by lead, and two clients.
 func startNearAndFarDevices(c *static.Cluster, lead time.Duration) (members []*static.Peer, near, far *static.Peer) {
 	members = c.AddMembers(4)

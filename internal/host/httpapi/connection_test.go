@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -109,8 +110,9 @@ func TestRequestForAnotherIdentityIsRefused(t *testing.T) {
 	a.expect(t, 404, newGet("self/a"))
 }
 
-// putIfMatch sends 8 concurrent puts that require the present version, in turn to peerCount peers, and returns their sorted statuses.
-func (a *apiTest) putIfMatch(t *testing.T, peerCount int) []int {
+// putIfMatch sends 8 concurrent puts that require the present version, in turn to peerCount peers. It returns their sequences by
+// status, and the sequence that a read finds afterwards. The only 503 that it allows is an unknown outcome from an overlap.
+func (a *apiTest) putIfMatch(t *testing.T, peerCount int) (sequences map[int][]uint64, finalSequence uint64) {
 	key := pollen.GenerateKey()
 	target := "/v1/records/" + key.Owner().String() + "/counter"
 	etag := a.expect(t, 200, call{"putSignedRecord", target, a.signJSON(t, key, pollen.Record{Name: "counter", Sequence: 1}), nil}).header.Get("ETag")
@@ -122,33 +124,59 @@ func (a *apiTest) putIfMatch(t *testing.T, peerCount int) []int {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, baseURL+target+"?if_newer=succeed", strings.NewReader(body))
 		request.Header = http.Header{"Authorization": {"Bearer " + token}, "If-Match": {etag}}
 		writers.Go(func() {
-			if answer, err := http.DefaultTransport.RoundTrip(request); assert.NoError(t, err) {
-				statuses[index] = answer.StatusCode
-				answer.Body.Close()
+			answer, err := http.DefaultTransport.RoundTrip(request)
+			if !assert.NoError(t, err) {
+				return
+			}
+			defer answer.Body.Close()
+			statuses[index] = answer.StatusCode
+			content, err := io.ReadAll(answer.Body)
+			assert.NoError(t, err)
+			if answer.StatusCode == http.StatusServiceUnavailable {
+				assert.Regexp(t, `overlaps this write.*"outcome_unknown":true`, string(content))
+			} else {
+				assert.NotContains(t, string(content), "outcome_unknown")
 			}
 		})
 	}
 	writers.Wait()
-	return slices.Sorted(slices.Values(statuses))
+	sequences = map[int][]uint64{}
+	for index, status := range statuses {
+		sequences[status] = append(sequences[status], uint64(2+index))
+	}
+	final, err := a.network.Peers[0].Get(t.Context(), pollen.Address{Owner: key.Owner(), Name: "counter"})
+	require.NoError(t, err)
+	return sequences, final.Sequence
 }
 
 func TestConditionalWritesThroughOnePeerLoseNoUpdate(t *testing.T) {
 	slowtest.Skip(t)
 	a := newAPITest(t, pollentest.Options{})
 	for range 5 {
-		require.Equal(t, []int{200, 412, 412, 412, 412, 412, 412, 412}, a.putIfMatch(t, 1))
+		sequences, finalSequence := a.putIfMatch(t, 1)
+		require.Equal(t, []uint64{finalSequence}, sequences[200])
+		require.Len(t, sequences[412], 7)
 	}
 }
 
+// A peer that stalls between its fence and its record gets an unknown outcome, and a test on real sockets cannot rule that out.
+// TestOneOfSimultaneousSignedConditionalRecordsIsSaved in package lookup allows none. See journal/stalled-conditional-write.md.
 func TestConditionalWritesOfTwoExternalSignersLoseNoUpdate(t *testing.T) {
 	slowtest.Skip(t)
-	a := newAPITest(t, pollentest.Options{})
+	const roundCount, maxUnknownCount = 200, 10
+	a, unknownCount := newAPITest(t, pollentest.Options{}), 0
 	// Nearly every round shows the race. A loser gets 409 if the other peer's write began with a higher sequence.
-	for range 200 {
-		statuses := a.putIfMatch(t, 2)
-		require.Equal(t, 200, statuses[0], "no write succeeded: %v", statuses)
-		require.Subset(t, []int{409, 412}, statuses[1:], "two writes of one version succeeded, or one failed")
+	for range roundCount {
+		sequences, finalSequence := a.putIfMatch(t, 2)
+		require.Subset(t, []int{200, 409, 412, 503}, slices.Collect(maps.Keys(sequences)))
+		if len(sequences[200]) > 0 {
+			require.Equal(t, []uint64{finalSequence}, sequences[200], "two writes of one version succeeded, or the saved one was replaced: %v", sequences)
+		} else {
+			require.Contains(t, sequences[503], finalSequence, "no write took effect, or a refused one did: %v", sequences)
+		}
+		unknownCount += len(sequences[503])
 	}
+	require.LessOrEqual(t, unknownCount, maxUnknownCount)
 }
 
 func TestExpiredSignedRecordIsRefusedOnlyOnRequest(t *testing.T) {
