@@ -10,11 +10,9 @@ import (
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestMinorityOfFastClocksNeitherForgetsNorSkipsALiveBlob(t *testing.T) {
-	slowtest.Skip(t)
 	const interval = 4 * time.Minute
 	c := cluster.Start(t, cluster.Options{PeerCount: 7, GroupSize: 7, AdjustTiming: []func(*ring.Timing){func(timing *ring.Timing) { timing.ListInterval = interval }}})
 	var blobs []*record.Record
