@@ -2,13 +2,22 @@
 
 Model reviewers found both, and model developers measured them on virtual time.
 
-## K26, open
+## K26, mostly fixed
 
-Each address asked every member of a group of 4 for a 4 kB value once a second. With 20 addresses no honest read failed, with 100 two of four did, and with 300 four of ten. Writes were saved throughout, also in
-a flood of writes at that rate. Test: `TestKnownBugFloodFromManyAddressesDisplacesReads`.
+Each address asked every member of a group of 4 for a 4 kB value once a second. Each stays within the budget of one source, and 300 of them ask for ten times a member's upload. Writes were saved throughout.
 
-Each of those addresses stays within the budget of one source, and 300 of them ask for ten times a member's upload. A member cannot tell them from 300 new clients, so this is a lack of capacity. No fix was built.
-Preferring small replies would pass that test, and fail with a flood that asks for the honest reader's own record.
+**We first took that for a lack of capacity,** because a member cannot tell the flood from 300 new clients. But it can: the flood repeats what was refused. The budget counted only admitted work, a tenth of the demand, so no source ever used it up.
+A read that is refused for lack of upload now counts fourfold. Counting those of a stalled processor too made an honest client fail for longer after the stall. That alone left failures, because 300 addresses occupied 69% of the 256 budgets, and honest readers and leaders shared them. Refusals now have 4,096 buckets of their own, which take 32 kB from the first one. The last column was measured with admitted work in those too, which changed the order of writes. Without, the test loses a read with one of seeds 0 to 5.
+
+| Failed reads of 10; simulated, seeds 0 to 2 | Before | Refusals count | And 4,096 buckets |
+|---|--:|--:|--:|
+| 100 addresses | 3, 3, 2 | 0, 0, 0 | 0, 0, 0 |
+| 300 (`TestFloodFromManyAddressesDoesNotDisplaceReads`) | 6, 2, 1 | 1, 2, 1 | 0, 0, 0 |
+| 300 that ask for the reader's own record | 5, 4, 5 | 2, 2, 2 | 0, 0, 0 |
+| 1,000 | 3, 3, 1 | 4, 1, 0 | 0, 0, 0; 1 with seed 3 |
+| 300 that ask every 5 s | 0, 2, 0 | 1, 2, 1 | 2, 0, 1 |
+
+**Open.** The last row stays within the budget even so, and does look like new clients. Preferring small replies was not built, because it fails in the third row.
 
 ## K27, partly fixed
 

@@ -60,8 +60,8 @@ func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
 	}
 }
 
-// Each address sends one request a second to each member.
-func TestKnownBugFloodFromManyAddressesDisplacesReads(t *testing.T) {
+// Each address sends one request a second to each member, and so stays within the budget of one source.
+func TestFloodFromManyAddressesDoesNotDisplaceReads(t *testing.T) {
 	const addressCount, readCount = 300, 10
 	c := static.New(t)
 	members, saved := c.AddMembers(4), signPresence(c)
@@ -74,12 +74,9 @@ func TestKnownBugFloodFromManyAddressesDisplacesReads(t *testing.T) {
 		c.RunFor(time.Second / addressCount)
 	}
 	c.RunFor(5 * time.Second)
-	failureCount := 0
-	for range readCount {
-		if result := c.Get(c.AddReader(proof), saved.Key()); result.Err != nil {
-			require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
-			failureCount++
+	for _, expected := range []*record.Record{saved, large} {
+		for range readCount {
+			c.RequireRecord(c.AddReader(proof), expected)
 		}
 	}
-	knownbug.ExpectMiss(t, "failed reads", failureCount, 0, readCount/2)
 }

@@ -67,6 +67,12 @@ type Work struct {
 // cost no memory.
 type Source uint8
 
+// AddressHash is the whole hash, of which Source is the first byte.
+type AddressHash uint64
+
+// GetSource returns the Source of h.
+func (h AddressHash) GetSource() Source { return Source(h >> 56) }
+
 // sourceBudget is the admitted work of one source that does not lower its delay limit.
 var sourceBudget = ratelimit.ByteRate{PerSecond: 4 << 10, Burst: 128 << 10}
 
@@ -75,31 +81,54 @@ const (
 	minWorkBytes = 100
 	// minFanoutBytes is above the size of a reply with one record.
 	minFanoutBytes = 5000
+	// refusalFactor multiplies the usage of a refused read.
+	refusalFactor = 4
+	// A flood from some hundred addresses shares few of refusalBucketCount buckets with other requesters.
+	refusalBucketCount = 4096
 )
 
 // Gate is the admission rule. The zero Gate is ready for use.
 type Gate struct {
 	usage [math.MaxUint8 + 1]ratelimit.Bucket
+	// refusals is nil until the first one.
+	refusals *[refusalBucketCount]ratelimit.Bucket
 }
 
 // Admit reports whether to do work that waits for delay, for the processor or the uplink. The limit
-// falls with the level, and with the recent usage of source. Senders choose their levels, so a
+// falls with the level, and with the recent usage of address. Senders choose their levels, so a
 // source that has used up its budget has a lower limit than any level. Work of such a source that
 // fans out also yields to loadDelay, the load signal: it costs other peers more than the local one.
-func (g *Gate) Admit(now time.Duration, source Source, work Work, delay, loadDelay time.Duration) bool {
+func (g *Gate) Admit(now time.Duration, address AddressHash, work Work, delay, loadDelay time.Duration) bool {
 	limit := MaxQueueDelay
 	if work.Class == ClassRead {
 		limit = maxReadDelay
 	}
+	source := address.GetSource()
 	usage, budget := g.usage[source].GetBacklog(now), sourceBudget.ComputeCost(sourceBudget.Burst)
 	if usage > budget && work.Bytes > minFanoutBytes {
 		delay = max(delay, loadDelay)
 	}
 	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
+	if work.Class == ClassRead && g.refusals != nil {
+		reduction = max(reduction, float64(g.refusals[address%refusalBucketCount].GetBacklog(now))/float64(budget))
+	}
 	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*baselineDelay) {
 		return false
 	}
 	// The debt outlasts a short pause of a flood.
 	g.usage[source].Charge(now, min(sourceBudget.ComputeCost(max(work.Bytes, minWorkBytes)), 2*budget-usage))
 	return true
+}
+
+// CountRefusal handles work that was refused for lack of upload. Many sources that each stay within their budgets
+// can fill the uplink with reads, and only their repetitions tell them from new clients.
+func (g *Gate) CountRefusal(now time.Duration, address AddressHash, work Work) {
+	if work.Class != ClassRead {
+		return
+	}
+	if g.refusals == nil {
+		g.refusals = new([refusalBucketCount]ratelimit.Bucket)
+	}
+	bucket, cost := &g.refusals[address%refusalBucketCount], sourceBudget.ComputeCost(refusalFactor*min(work.Bytes, minFanoutBytes))
+	bucket.Charge(now, min(cost, sourceBudget.ComputeCost(2*sourceBudget.Burst)-bucket.GetBacklog(now)))
 }

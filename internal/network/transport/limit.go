@@ -49,11 +49,15 @@ func (l *limits) admitUnknownSender(source netip.AddrPort) bool {
 }
 
 func (l *limits) hashSource(address netip.AddrPort) overload.Source {
+	return l.hashAddress(address).GetSource()
+}
+
+func (l *limits) hashAddress(address netip.AddrPort) overload.AddressHash {
 	prefix := ratelimit.GetSource(address).Addr().As16()
 	if address.Addr().IsLoopback() {
 		// The peers of a local network share one address.
 		binary.BigEndian.PutUint16(prefix[:], address.Port())
 	}
 	// An IPv4 address is in the second half, and an IPv6 prefix in the first.
-	return overload.Source(rand.NewPCG(l.salt, l.salt^binary.BigEndian.Uint64(prefix[:])^binary.BigEndian.Uint64(prefix[8:])).Uint64() >> 56)
+	return overload.AddressHash(rand.NewPCG(l.salt, l.salt^binary.BigEndian.Uint64(prefix[:])^binary.BigEndian.Uint64(prefix[8:])).Uint64())
 }

@@ -32,11 +32,14 @@ func (s *servedRequest) Admit(work overload.Work) bool {
 	if !work.IgnoresUplink {
 		delay = t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes+work.AnnouncedBytes)
 	}
-	now := t.env.Now()
+	now, address := t.env.Now(), t.limits.hashAddress(s.via.address)
 	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now
 	isShort := work.MaxUplinkDelay == 0 || delay <= work.MaxUplinkDelay
-	if !canFinish || !isShort || !t.gate.Admit(now, s.source, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
+	if !canFinish || !isShort || !t.gate.Admit(now, address, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
 		t.stats.Drops[dropOverload]++
+		if delay > t.env.GetReceiveDelay() {
+			t.gate.CountRefusal(now, address, work)
+		}
 		return false
 	}
 	s.class, s.isAdmitted = work.Class, true
