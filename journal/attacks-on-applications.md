@@ -26,8 +26,9 @@ The tester is a model that wrote none of the code. It read the code behind each 
 The remaining ones were all due at the start of the backlog. The load generator schedules each lookup from the previous one, so it had issued them after their deadlines.
 The unit test had shown exactly that, and I had first changed its fake instead of believing it. It is `TestBacklogOfTheDriverNeitherCausesNorHidesAnUnansweredLookup`.
 
-**Open.** In the first 20 s of that warm-up, 461 of 552 lookups were unavailable, while about 900 reads of watches succeeded each second. From the code: a lookup waits behind up to 192 first reads of its own client, and yields to them after
-a quarter of its shorter timeout. Reads of watches could yield instead, but then a busy client's watches might become unavailable. I measured neither.
+In the first 20 s of that warm-up, 461 of 552 lookups were unavailable, while about 900 reads of watches succeeded each second. From the code: a lookup waits behind up to 192 first reads of its own client, and yields to them after
+a quarter of its shorter timeout. If all reads of watches yielded instead, a busy client's watches might become unavailable.
+So only those yield that have no state to withdraw. In `TestLookupsPassTheFirstReadsOfWatches`, the failed lookups fell from 22, 27 and 21 of 40 to 0, 1 and 5 (simulated, seeds 0 to 2). The watches had 1,140 to 1,510 of 2,400 states after 20 s, against 1,040 to 1,430.
 
 ## What held
 

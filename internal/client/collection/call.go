@@ -87,7 +87,9 @@ type Call struct {
 	IsPrepared bool
 	// NeedsNoQuorum says that the value alone can end the read, which then never postpones the request for it.
 	NeedsNoQuorum bool
-	nonce         [8]byte
+	// IsBackground makes each round of a read wait until no other read does.
+	IsBackground bool
+	nonce        [8]byte
 	// digest is that of the queries. It is set when the first one is built.
 	digest ring.Hash
 
@@ -126,7 +128,15 @@ func (c *Collector) NewCall(operation Operation, key keyspace.Key, deadline time
 
 // StartRead starts c once the windows of its range and of the client have capacity.
 func (c *Call) StartRead() {
-	c.collector.windows.Acquire(&c.permits, c.Key, c.Deadline, c.StartWithoutPermit)
+	c.acquireReadPermits(c.StartWithoutPermit)
+}
+
+func (c *Call) acquireReadPermits(onGranted func()) {
+	deadline := c.Deadline
+	if c.IsBackground {
+		deadline = readwindow.Background
+	}
+	c.collector.windows.Acquire(&c.permits, c.Key, deadline, onGranted)
 }
 
 // StartWithoutPermit starts a read at once.
@@ -313,14 +323,15 @@ func (c *Call) scheduleRound(delay time.Duration, startRound func()) {
 			return
 		}
 		c.cancelBackoff = func() { c.permits.Release(false) }
-		acquire := c.collector.windows.Acquire
-		if c.policy.isBroadcast {
-			acquire = c.collector.windows.AcquireForWrite
-		}
-		acquire(&c.permits, c.Key, c.Deadline, func() {
+		onGranted := func() {
 			c.cancelBackoff = nil
 			startRound()
-		})
+		}
+		if c.policy.isBroadcast {
+			c.collector.windows.AcquireForWrite(&c.permits, c.Key, c.Deadline, onGranted)
+		} else {
+			c.acquireReadPermits(onGranted)
+		}
 	})
 }
 

@@ -35,6 +35,8 @@ type GetOptions struct {
 	ignored record.Version
 	// bypassesAggregators makes the read ask the members even if the key is hot. It is then not shared.
 	bypassesAggregators bool
+	// isBackground makes the read yield to the client's other reads. It is then not shared.
+	isBackground bool
 }
 
 // GetResult is the outcome of a read.
@@ -106,9 +108,10 @@ func (c *Client) readQuorum(key keyspace.Key, options GetOptions, onDone func(ob
 		return c.env.After(0, func() { onDone(observation{GetResult: GetResult{Err: err}}) })
 	}
 	var r *read
-	if options.Trace != nil || options.ignored.Sequence != 0 || options.bypassesAggregators {
+	if options.Trace != nil || options.ignored.Sequence != 0 || options.bypassesAggregators || options.isBackground {
 		r = c.newRead(key, timeout, tracing.New(c.env, options.Trace))
 		r.held.Ignored, r.bypassesAggregators = options.ignored, options.bypassesAggregators
+		r.call.IsBackground = options.isBackground
 		r.startAfter(0)
 	} else {
 		r = c.findSharedRead(key, timeout)

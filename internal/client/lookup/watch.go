@@ -43,7 +43,7 @@ func (c *Client) ReceiveNotifications(mux *rpc.Mux) { rpc.Handle(mux, c.watches.
 // watchReader implements watch.Reader.
 type watchReader struct{ client *Client }
 
-func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(watch.Result, bool)) env.Cancel {
+func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, isBackground bool, onDone func(watch.Result, bool)) env.Cancel {
 	if record.IsListingKey(key) {
 		return r.client.List(key, ListOptions{Timeout: watch.ReadTimeout}, func(listing *quorum.Listing, err error) {
 			// A watch delivers an error only once, and the items of a partial listing can change.
@@ -53,7 +53,8 @@ func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, onDone
 			onDone(watch.Result{Listing: listing, Err: err}, true)
 		})
 	}
-	return r.client.readQuorum(key, GetOptions{Timeout: watch.ReadTimeout, ignored: ignored}, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
+	options := GetOptions{Timeout: watch.ReadTimeout, ignored: ignored, isBackground: isBackground}
+	return r.client.readQuorum(key, options, func(seen observation) { onDone(watch.Result(seen.GetResult), seen.isConfirmed) })
 }
 
 func (r watchReader) GetReadWindow(key keyspace.Key) int {

@@ -54,9 +54,12 @@ func (s *semaphore) acquire(isFirst bool, deadline time.Duration, onGranted func
 		s.capacity, s.pause = s.maxCapacity, 0
 	}
 	p := &permit{semaphore: s, lateAt: now + (deadline-now)/lateDivisor, onGranted: onGranted}
-	if isFirst {
+	switch {
+	case deadline == Background:
+		s.late = slices.Insert(s.late, 0, p)
+	case isFirst:
 		s.waiting = slices.Insert(s.waiting, 0, p)
-	} else {
+	default:
 		s.waiting = append(s.waiting, p)
 	}
 	s.scheduleGrants()

@@ -138,3 +138,44 @@ func TestSlowReadDoesNotWithdrawTheState(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Equal(t, []lookup.GetResult{{}}, *results)
 }
+
+// The members share a saturated core, and the watchers' first reads would take it for about a minute.
+func TestLookupsPassTheFirstReadsOfWatches(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	const groupDepth, watcherCount, watchCount, lookupCount = 4, 4, 600, 10
+	c := static.New(t)
+	core := c.AddCore()
+	var proofs []*ring.Proof
+	for index := range uint64(1 << groupDepth) {
+		members := c.AddMembers(4)
+		proofs = append(proofs, c.StartGroup(keyspace.Prefix{}.Extend(index, groupDepth).String(), 1, members))
+		for _, member := range members {
+			member.SetCore(core)
+		}
+	}
+	core.SetCosts(virtual.ComputeCosts(30, 0, 1))
+	failureCount, stateCount := 0, 0
+	for watcherIndex := range watcherCount {
+		watcher := c.AddReader(proofs...)
+		for index := range watchCount {
+			watcher.Client.Watch(record.DeriveKey(c.Owner.ID(), fmt.Sprint(watcherIndex, "/", index)), func(result lookup.GetResult) {
+				if result.Err == nil {
+					stateCount++
+				}
+			})
+		}
+		for index := range lookupCount {
+			watcher.After(time.Duration(1+index)*time.Second, func() {
+				watcher.Client.Get(record.DeriveKey(c.Owner.ID(), fmt.Sprint(index)), lookup.GetOptions{}, func(result lookup.GetResult) {
+					if result.Err != nil {
+						failureCount++
+					}
+				})
+			})
+		}
+	}
+	c.RunFor(2 * time.Minute)
+	require.LessOrEqual(t, failureCount, watcherCount*lookupCount/4, "failed lookups")
+	require.Equal(t, watcherCount*watchCount, stateCount, "first states")
+}

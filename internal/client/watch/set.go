@@ -58,8 +58,8 @@ func (r Result) getVersion() record.Version {
 // Reader is the client whose keys a Set watches.
 type Reader interface {
 	// ReadQuorum reads key, without the versions from ignored on unless that is zero. isConfirmed
-	// says that every later writer finds the result.
-	ReadQuorum(key keyspace.Key, ignored record.Version, onDone func(result Result, isConfirmed bool)) env.Cancel
+	// says that every later writer finds the result. With isBackground, the read yields to the client's other reads.
+	ReadQuorum(key keyspace.Key, ignored record.Version, isBackground bool, onDone func(result Result, isConfirmed bool)) env.Cancel
 	// GetReadWindow returns how many concurrent reads the range of key can take at present.
 	GetReadWindow(key keyspace.Key) int
 	// GetMinVersion returns the newest version of key that the client has returned, and Remember raises it.

@@ -109,7 +109,8 @@ func (w *watch) startRead() {
 		ignored = w.unconfirmed
 	}
 	listeners, requestedAt := slices.Clone(w.listeners), w.set.env.Now()
-	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, func(result Result, isConfirmed bool) {
+	// Only a state that was delivered has a bound on its age.
+	w.cancelRead = w.set.reader.ReadQuorum(w.key, ignored, !w.isFresh, func(result Result, isConfirmed bool) {
 		w.set.countOutcome(w.readRange, result.Err == nil)
 		w.set.endRead(w)
 		isAccepted := w.evaluateResult(result, isConfirmed)

@@ -26,7 +26,7 @@ type scriptedReader struct {
 	ignoredSequences []uint64
 }
 
-func (r *scriptedReader) ReadQuorum(_ keyspace.Key, ignored record.Version, onDone func(Result, bool)) env.Cancel {
+func (r *scriptedReader) ReadQuorum(_ keyspace.Key, ignored record.Version, _ bool, onDone func(Result, bool)) env.Cancel {
 	index := len(r.ignoredSequences)
 	r.ignoredSequences = append(r.ignoredSequences, ignored.Sequence)
 	if index >= len(r.results) {
