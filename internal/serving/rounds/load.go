@@ -19,6 +19,9 @@ const (
 	BusyBudget = 360 * time.Millisecond
 	// At pooledUtilization that is minBudget. A distant or late read still waits minHold.
 	minBudget, minHold = 250 * time.Millisecond, 60 * time.Millisecond
+	// The shortest hold starts the round of all waiting reads, and a faulty entry or an outdated round-trip time can claim
+	// any delay. So for sharingLifetime after a round, the way counts for at most maxDelayCredit, and at highUtilization for nothing.
+	sharingLifetime, maxDelayCredit = time.Second, 160 * time.Millisecond
 	// Reads are pooled from idleUtilization of the median member, and all of them from pooledUtilization.
 	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.55
 	// The hold rises to message.MaxHold between these utilizations, where the alternative is a longer wait for the processors.
@@ -118,7 +121,11 @@ func (s *Server) computeHold(isPooled bool, delay time.Duration) time.Duration {
 	}
 	utilization := s.getGroupUtilization()
 	budget := minBudget + time.Duration(computeRamp(utilization, pooledUtilization, busyUtilization)*float64(BusyBudget-minBudget))
-	return max(budget-delay/2, minHold) + computeExtraHold(utilization)
+	hold := max(budget-delay/2, minHold)
+	if env.IsRecent(s.load.reportedAt, s.env.Now(), sharingLifetime) {
+		hold = max(hold, budget-time.Duration((1-computeRamp(utilization, busyUtilization, highUtilization))*float64(maxDelayCredit)))
+	}
+	return hold + computeExtraHold(utilization)
 }
 
 func computeExtraHold(utilization float64) time.Duration {

@@ -54,9 +54,10 @@ func (s *Server) relayRead(read *servedRead, slot int) {
 	read.relay, s.relayed[r.relayKey] = r, r
 }
 
-// computeDueTime returns when the result of r is late, if a local round takes roundTime.
+// computeDueTime returns when the result of r is late, if a local round takes roundTime. The round-trip time to the leader
+// is rarely measured, and queues that slow a round slow it too.
 func (s *Server) computeDueTime(r *relay, roundTime time.Duration) time.Duration {
-	dueAt := r.sentAt + r.rtt + computeAllowance(roundTime)
+	dueAt := r.sentAt + max(r.rtt, roundTime/2) + computeAllowance(roundTime)
 	if r.read.isPooled {
 		dueAt += s.computeHoldLimit()
 	}

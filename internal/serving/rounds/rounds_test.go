@@ -2,6 +2,7 @@ package rounds_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -114,6 +115,22 @@ func TestCostOfAReadFallsAsTheUtilizationRises(t *testing.T) {
 		previousCount = datagramCount
 	}
 	require.Less(t, previousCount, 50)
+}
+
+func TestOverstatedDelayDoesNotEndTheHoldOfABusyGroup(t *testing.T) {
+	g := startGroup(t)
+	setUtilization(g.members, 0.8)
+	for _, member := range g.members {
+		member.Intercept = func(request *rpc.Request) bool {
+			if relayed, isRelayed := request.Message.(*message.RelayedRead); isRelayed {
+				relayed.DelayMillis = math.MaxUint16
+			}
+			return false
+		}
+	}
+	g.runReads(warmUpReadCount, 100*time.Millisecond)
+	_, datagramCount := g.runReads(24, 100*time.Millisecond)
+	require.Less(t, datagramCount, 55)
 }
 
 func TestBusyGroupSpreadsItsRoundsOverSeveralLeaders(t *testing.T) {
