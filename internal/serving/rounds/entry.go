@@ -54,7 +54,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 	}
 	read := s.openRead(request, id, &m.ReadSubject, config)
 	votes := s.castVotes(&m.ReadSubject, m.Ref)
-	isPooled := drawShare(id, identity.ID{}) < s.getPooledShare()
+	isPooled := read.silent != 0 || drawShare(id, identity.ID{}) < s.getPooledShare()
 	// A spare entry buys latency that the hold spends anyway.
 	isStandby := isPooled && m.IsSpare
 	switch {
@@ -69,7 +69,7 @@ func (s *Server) handleSharedRead(request *rpc.Request, m *message.SharedRead) {
 		s.startRead(read, m, isPooled)
 	}
 	ack := &message.ReadAck{IsMember: true, IsStandby: isStandby, Ref: config.Ref}
-	ack.ResultMillis = message.ToMillis(s.computeHold(isPooled && len(m.Entries) > 0, 0) + computeAllowance(s.getRoundTime()) + rpc.AssumedRTT)
+	ack.ResultMillis = message.ToMillis(s.computeHold(isPooled && len(m.Entries) > 0, 0) + computeAllowance(s.getRoundTime()) + rpc.AssumedRTT + read.getOutageHold())
 	for index, vote := range votes {
 		ack.HasNewer = ack.HasNewer || vote.Version.Compare(m.Known[index]) > 0
 	}
@@ -173,7 +173,7 @@ func listPoolCandidates(config *ring.Config) []int {
 func (s *Server) mayAccept(read *servedRead, slot int) bool {
 	id, now := read.config.Members[slot].ID, s.env.Now()
 	switch {
-	case read.declined.Has(slot):
+	case (read.declined | read.silent).Has(slot):
 		return false
 	case id == s.transport.Self():
 		return s.acceptsRead(read.id)

@@ -89,7 +89,7 @@ func (s *Server) leadRead(read *servedRead, hold time.Duration) {
 		s.flushQueue(ref, q)
 	}
 	q.reads, q.size = append(q.reads, read), q.size+size
-	interval := minRoundInterval + s.transport.GetQueueDelay()/2 + fanout.ComputeLoadExtension(s.transport)/2
+	interval := max(minRoundInterval, read.getOutageHold()) + s.transport.GetQueueDelay()/2 + fanout.ComputeLoadExtension(s.transport)/2
 	if dueAt := max(s.env.Now()+hold, q.startedAt+interval); len(q.reads) == 1 || dueAt < q.dueAt {
 		q.cancelStart.Stop()
 		q.dueAt, q.cancelStart = dueAt, s.env.After(dueAt-s.env.Now(), func() { s.flushQueue(ref, q) })

@@ -59,7 +59,7 @@ func (s *Server) relayRead(read *servedRead, slot int) {
 func (s *Server) computeDueTime(r *relay, roundTime time.Duration) time.Duration {
 	dueAt := r.sentAt + max(r.rtt, roundTime/2) + computeAllowance(roundTime)
 	if r.read.isPooled {
-		dueAt += s.computeHoldLimit()
+		dueAt += max(s.computeHoldLimit(), r.read.getOutageHold()+rpc.AssumedRTT)
 	}
 	return dueAt
 }
@@ -174,7 +174,7 @@ func (s *Server) handleResult(r *relay, result *message.ReadResult) {
 			s.deliverResult(read, result, true)
 		}
 	case r.hasPartialResult:
-	case env.IsRecent(s.load.failedAt, s.env.Now(), failureMemory):
+	case read.silent != 0 || env.IsRecent(s.load.failedAt, s.env.Now(), failureMemory):
 		r.hasPartialResult = true
 		r.cancelTimeout.Stop()
 		s.deliverResult(read, result, false)

@@ -44,6 +44,9 @@ type round struct {
 	voters [ring.MaxGroupSize]*voterState
 	// candidates have not been asked, the best first.
 	candidates []int
+	// silent is the result of listOutageMembers. Those in withheld become candidates once one of them answers.
+	silent   ring.Slots
+	withheld []int
 	// waits holds the latest wait for each member.
 	waits [ring.MaxGroupSize]*fanout.Request
 	// counted holds the asked members on whose votes the round counts, and useful the voters of the open read that has the fewest.
@@ -80,6 +83,7 @@ func (s *Server) startRound(config *ring.Config, reads []*servedRead) {
 		}
 	}
 	slices.SortStableFunc(r.candidates, func(a, b int) int { return cmp.Compare(r.voters[a].computeCost(), r.voters[b].computeCost()) })
+	r.withholdSilentMembers()
 	r.queryFirstMembers()
 	// A collision of checksums can make an honest tag invalid, so the excluded members remain the last resort.
 	r.candidates = append(r.candidates, excluded...)
@@ -161,6 +165,9 @@ func (r *round) queryMember(slot int, request *message.Round, isCounted bool) {
 			r.lateCount++
 		}
 		wait.End()
+		if err == nil && r.silent.Has(slot) {
+			r.candidates, r.withheld = append(r.candidates, r.withheld...), nil
+		}
 		switch {
 		case err != nil || r.answered.Has(slot):
 		case !reply.NeedsKeys && (len(reply.Deltas) == 0 || reply.KeyHash == r.keyHash):

@@ -20,6 +20,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -52,6 +53,8 @@ type Server struct {
 	queues  map[ring.Ref]*queue
 	peers   *lru.Cache[identity.ID, *peerState]
 	load    loadState
+	// outageProbes follows outageProbeRate.
+	outageProbes ratelimit.Bucket
 	// announcements holds the latest Accusation of the local peer in each configuration.
 	announcements *lru.Cache[ring.Ref, announcement]
 }
@@ -101,6 +104,8 @@ type servedRead struct {
 	delay     time.Duration
 	voteCount int
 	skipped   ring.Slots
+	// silent is the result of listOutageMembers at createdAt.
+	silent ring.Slots
 
 	// clients and relayers wait for the result. The latter are indexed by their slots in config.
 	clients  []*rpc.Request
@@ -128,7 +133,7 @@ func (s *Server) openRead(request *rpc.Request, id ring.Hash, subject *message.R
 	if len(s.history) == maxReads {
 		s.forgetOldestRead()
 	}
-	read := &servedRead{ReadSubject: *subject, id: id, config: config, createdAt: s.env.Now(), cause: request}
+	read := &servedRead{ReadSubject: *subject, id: id, config: config, createdAt: s.env.Now(), cause: request, silent: s.listOutageMembers(config)}
 	s.reads[id], s.history = read, append(s.history, read)
 	if len(s.history) == 1 {
 		s.env.After(readLifetime, s.expireReads)
