@@ -22,8 +22,8 @@ type orderRequests struct {
 	declinedOrderers  ring.Orderers
 	requestDeclinedAt time.Duration
 	// postponedAt is when the probes last suggested a partition, and confirmedAt when they last
-	// found most of the members missing that the request replaces.
-	postponedAt, confirmedAt time.Duration
+	// found most of the members missing that the request replaces. returnedAt is when hasQuorumReturned was last true.
+	postponedAt, confirmedAt, returnedAt time.Duration
 
 	stalledHandoff stalledHandoff
 
@@ -70,9 +70,11 @@ func (s *Supervisor) handleOrderRequest(call *rpc.Request, orderRequest *message
 	}
 	members, slots := s.probeMembers(stalled), s.probeRing()
 	s.env.After(promptProbeDelay, func() {
-		// Later answers could only confirm that the supervisor is connected, while the range is unavailable.
-		delay := probeTimeout - promptProbeDelay
-		if computePartitionThreshold(stalled, len(s.groups), slots) == stalled.Majority() {
+		// Later answers could only confirm that the supervisor is connected, while the range is unavailable. They can
+		// also show that a partition has ended, if some of the replaced members have answered already.
+		delay, replaced := probeTimeout-promptProbeDelay, stalled.ListAbsentFrom(request.Config)
+		areReturning := 8*(members.promisers&replaced).Count() > replaced.Count()
+		if !areReturning && computePartitionThreshold(stalled, len(s.groups), slots) == stalled.Majority() {
 			delay = 0
 		}
 		s.env.After(delay, func() { s.evaluateRequest(g, members, slots) })
@@ -89,7 +91,11 @@ func (s *Supervisor) evaluateRequest(g *group, members, slots *probe) {
 		return
 	}
 	stalled := request.Stalled.Config()
-	if !hasQuorumReturned(request, members) {
+	if hasQuorumReturned(request, members) {
+		g.returnedAt = s.env.Now()
+	}
+	// The load after a partition makes single probes miss most members.
+	if !env.IsRecent(g.returnedAt, s.env.Now(), s.getOrderTimeout()) {
 		g.confirmedAt = s.env.Now()
 	} else if s.env.Now()-max(g.confirmedAt, g.firstRequestAt) < 2*s.getOrderTimeout() {
 		// The members have returned, and the group will probably withdraw its request.
@@ -115,16 +121,13 @@ func (s *Supervisor) evaluateRequest(g *group, members, slots *probe) {
 	})
 }
 
-// hasQuorumReturned reports whether request is for a lost quorum, but a quorum answers the probe members,
-// with most of those that request replaces.
+// hasQuorumReturned reports whether request is for a lost quorum, but a third of those that it replaces answer the probe members,
+// and make a quorum with the others. Its signers count without an answer: after a partition, the paths to them take time.
 func hasQuorumReturned(request *ring.RecoveryRequest, members *probe) bool {
-	stalled, replacedCount := request.Stalled.Config(), 0
-	for _, member := range stalled.Members {
-		if request.Config.FindSlot(member.ID) < 0 {
-			replacedCount++
-		}
-	}
-	return replacedCount > stalled.FaultLimit() && members.promiserCount >= max(stalled.Quorum(), stalled.Size()-replacedCount/2)
+	stalled := request.Stalled.Config()
+	replaced := stalled.ListAbsentFrom(request.Config)
+	hasQuorum := (members.promisers | request.Reports.Signers).Count() >= stalled.Quorum()
+	return replaced.Count() > stalled.FaultLimit() && hasQuorum && 3*(members.promisers&replaced).Count() >= replaced.Count()
 }
 
 // computePartitionThreshold returns the fewest promises that are safe if the slots that did not answer

@@ -19,9 +19,9 @@ const (
 // probe counts requests and their answers. It is complete probeTimeout after startedAt.
 type probe struct {
 	sentCount, answerCount int
-	// promiserCount counts the members that answer and could promise to an order.
-	promiserCount int
-	startedAt     time.Duration
+	// promisers holds the members that answer and could promise to an order, if the probe is of one configuration.
+	promisers ring.Slots
+	startedAt time.Duration
 }
 
 // probeMembers asks the members of each of configs that is not nil.
@@ -40,7 +40,7 @@ func (s *Supervisor) probeMembers(configs ...*ring.Config) *probe {
 				}
 				p.answerCount++
 				if !reply.CannotPromise {
-					p.promiserCount++
+					p.promisers = p.promisers.With(slot)
 				}
 			})
 		}

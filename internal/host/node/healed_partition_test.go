@@ -1,0 +1,39 @@
+package node_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/virtual"
+)
+
+// The request of the majority reaches the supervisor only after the partition, while the paths to its signers are slow.
+func TestRequestFromAHealedPartitionGetsNoOrder(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 80, 16, 2, cluster.DisableResizes)
+	n.RunFor(time.Minute)
+	stalled := n.WaitUntilHealthy(time.Second)[3]
+	isOutside := map[netip.AddrPort]bool{}
+	for _, peer := range n.ListMembers(stalled)[:10] {
+		isOutside[peer.Host.Address()] = true
+	}
+	for _, peer := range n.ListSparePeers(n.WaitUntilHealthy(time.Second)...) {
+		isOutside[peer.Host.Address()] = true
+	}
+	healAt := n.Now() + time.Minute
+	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		switch {
+		case isOutside[sender.Address()] == isOutside[packet.To]:
+			n.Deliver(virtual.DefaultDelay, packet)
+		case n.Now() >= healAt:
+			n.Deliver(400*time.Millisecond, packet)
+		}
+	})
+	n.RunFor(3 * time.Minute)
+	require.Zero(t, n.FindMaxGeneration())
+}
