@@ -144,6 +144,10 @@ func (d *Detector) Probe(contact ring.Contact) {
 func (d *Detector) sendPing(contact ring.Contact, peer *health, attempt int) {
 	o := d.options
 	timeout := overload.ExtendTimeout(o.Transport, o.ProbeTimeout, overload.Fallback) << attempt
+	if peer.isSuspect() {
+		// This timeout starts no suspicion, and a longer one would only delay the next probe.
+		timeout = o.ProbeTimeout
+	}
 	deadline := o.Env.Now() + timeout
 	var cancelTimer env.Cancel
 	handleResult := func(_ message.Message, err error) {

@@ -223,3 +223,18 @@ func TestNoticesCauseNoProbesWhileMostMembersAnswerLate(t *testing.T) {
 	}
 	require.Equal(t, pingCount, m.pingCount)
 }
+
+func TestLoadDoesNotPostponeTheProbesOfSuspects(t *testing.T) {
+	const otherSide = ring.Slots(1<<30 - 1)
+	m := startMember(t)
+	m.setReplyDelay(otherSide, noReply)
+	m.watcher.HandleNotice(40, otherSide)
+	require.Equal(t, otherSide, m.collectSuspects(3*probeTimeout))
+
+	m.loadDelay = time.Second
+	m.RunFor(heartbeat)
+	m.setReplyDelay(otherSide, 0)
+	m.sending = 1
+	m.RunFor(time.Second)
+	require.Zero(t, m.detector.ListSuspects(m.config))
+}

@@ -78,14 +78,23 @@ func (c *Channel) sendToShards(claim ring.Claim, extraShard uint8, updates []*me
 	if !slices.Contains(distributors, o.Slot) && extraShard == 0 {
 		return
 	}
-	recipients := append([]*ring.Config{o.Config}, o.Host.ListRecipients(claim.Kind)...)
+	recipients, skipped := append([]*ring.Config{o.Config}, o.Host.ListRecipients(claim.Kind)...), c.listSkippedSlots(claim.Kind)
 	for offset := range getRedundancy(claim.Kind) {
 		for config, slot := range ListMembers(recipients, o.Transport.Self()) {
 			isDistributor := config == o.Config && slices.Contains(distributors, slot)
 			shard := (slot + offset) % len(distributors)
-			if distributors[shard] == o.Slot && !isDistributor || shard+1 == int(extraShard) && offset == 0 {
+			isRecipient := distributors[shard] == o.Slot && !isDistributor || shard+1 == int(extraShard) && offset == 0
+			if isRecipient && (config != o.Config || !skipped.Has(slot)) {
 				c.send(config, slot, updates)
 			}
 		}
 	}
+}
+
+// listSkippedSlots returns the members that get no statements of kind, because a partition probably drops them. They pull after it.
+func (c *Channel) listSkippedSlots(kind ring.ClaimKind) ring.Slots {
+	if host := c.options.Host; kind == ring.ClaimReport && host.SuspectsPartition() {
+		return host.ListUnavailable(kind)
+	}
+	return 0
 }

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/membership/candidates"
 	"pollen.example/pollen/internal/membership/planner"
 	"pollen.example/pollen/internal/membership/timing"
+	"pollen.example/pollen/internal/network/overload"
 )
 
 // planning is the state from which a member decides that a new configuration is due.
@@ -89,6 +90,9 @@ func (m *membership) scheduleEpoch() {
 	// Members become due at nearly the same time, or else the first round would time out.
 	switch remaining := m.pendingSince + timeout - now; {
 	case m.dueSince != 0:
+	case m.stallDetector.IsIsolated() && (proposal.Vacant.Count() > m.config.FaultLimit() || m.stallDetector.GetIsolationAge(now) < 2*m.timing.Batch):
+		// The agreement would wait for a quorum, and decide an epoch without any change when a partition ends. If the
+		// reports never show the loss of the quorum, its timeout must show the stall.
 	case !hasTransition && (m.awaitsReturn() || m.followsPartition(proposal)):
 		m.scheduleTick(m.timing.Overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
@@ -116,7 +120,8 @@ func (m *membership) followsSlowHandoff() bool {
 // followsPartition reports whether a partition has just ended, and the group can wait until its reports are withdrawn.
 // The epochs of all groups would otherwise add to the load of that time.
 func (m *membership) followsPartition(proposal *message.Proposal) bool {
-	hasSlack := !m.getReports().HasManySuspects() || m.areVacanciesStale(proposal)
+	areSuspectsReturning := m.stallDetector.WasPartitionedWithin(m.env.Now(), overload.ExtendTimeout(m.transport, 2*m.timing.Probe, overload.Fallback))
+	hasSlack := !m.getReports().HasManySuspects() || m.areVacanciesStale(proposal) || areSuspectsReturning
 	return m.stallDetector.WasPartitioned(m.env.Now()) && !m.stallDetector.IsIsolated() && hasSlack && !m.config.IsListExhausted()
 }
 

@@ -30,7 +30,7 @@ func (m *membership) publishReport() {
 		Endpoint:         self.Endpoint(),
 		Stall:            m.stall,
 	}
-	if m.awaitsReturn() {
+	if m.awaitsReturn() || m.hasPartitionHealed() {
 		report.FailedCandidates = nil
 	}
 	m.addResignation(report)
@@ -73,6 +73,9 @@ func (m *membership) publishReport() {
 // listReportedSuspects returns the member's suspects if they are worth an epoch, or if one is coming
 // anyway. Until then, only the monitors know of a failure, and it costs no report.
 func (m *membership) listReportedSuspects() ring.Slots {
+	if m.hasPartitionHealed() {
+		return 0
+	}
 	suspects, batchSize := m.detector.ListSuspects(m.config)&^m.listDeferredSuspects()&^m.awaited, detector.GetBatchSize(m.config)
 	own := m.pool.Get(ring.ClaimReport, m.slot)
 	// A member that is merely late in its takeover would start a further epoch for a single failure.
@@ -84,6 +87,12 @@ func (m *membership) listReportedSuspects() ring.Slots {
 		return suspects
 	}
 	return 0
+}
+
+// hasPartitionHealed reports whether the member has recently regained its quorum, with at least half of the slack. It then
+// withdraws its whole report. One that named the last suspects would change with each return, and cause an epoch in every group.
+func (m *membership) hasPartitionHealed() bool {
+	return m.stallDetector.WasPartitioned(m.env.Now()) && !m.getReports().HasManySuspects()
 }
 
 // isReportOpen reports whether the member's own report has yet to take effect. A resignation needs no other

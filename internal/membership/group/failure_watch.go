@@ -10,7 +10,8 @@ import (
 
 // watchMembers passes the accusations in the reports to the failure detector.
 func (m *membership) watchMembers() {
-	if accusers := m.getReports().ListMassAccusers(); accusers != 0 {
+	accusers := m.getReports().ListMassAccusers()
+	if accusers != 0 {
 		// The reports of further members that receive nothing may be on their way.
 		m.watcher.RequireReplies(accusers | m.detector.ListSuspects(m.config))
 	}
@@ -23,7 +24,8 @@ func (m *membership) watchMembers() {
 		// A silent new member has probably failed as a candidate.
 		accused |= m.listNewMembers() &^ m.listHeardSince(m.config, m.createdAt)
 	}
-	confirmed := m.getReports().TallySuspects(m.config.AllSlots(), m.config.FaultLimit()+1)
+	// After a partition, the reports of the other side accuse all of this one.
+	confirmed := m.getReports().TallySuspects(m.config.AllSlots()&^accusers, m.config.FaultLimit()+1)
 	m.scheduleTick(max(m.timing.Debounce, m.watcher.ProbeMembers(accused, confirmed)))
 }
 

@@ -15,7 +15,8 @@ func (m *membership) newArbiter() *recovery.Arbiter {
 	return recovery.NewArbiter(recovery.ArbiterOptions{
 		Env: m.env, Transport: m.transport, Network: m.network, Router: m.router, Config: m.config, Slot: m.slot,
 		RequestLifetime: m.timing.Stall, SampleInterval: m.timing.Tick,
-		OnChange: func() { m.scheduleTick(m.timing.Debounce / 5) },
+		IsPartitioned: func() bool { return m.stallDetector.IsIsolated() || m.stallDetector.WasPartitioned(m.env.Now()) },
+		OnChange:      func() { m.scheduleTick(m.timing.Debounce / 5) },
 	})
 }
 

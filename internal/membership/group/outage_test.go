@@ -121,3 +121,23 @@ func TestCopiesThatProtectABareQuorumComeFirst(t *testing.T) {
 	require.Len(t, learners, 2)
 	n.WaitUntilHealthy(2 * time.Minute)
 }
+
+func TestHealedPartitionCausesNoEpoch(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 120, 32, 1, cluster.DisableResizes, cluster.DisableRotation)
+	n.RunFor(time.Minute)
+	configs := n.WaitUntilHealthy(time.Second)
+	isInside := map[netip.AddrPort]bool{n.SupervisorHost.Address(): true}
+	spares := n.ListSparePeers(configs...)
+	for _, peer := range slices.Concat(n.ListMembers(configs[0])[:14], n.ListMembers(configs[1])[:18], spares[:len(spares)/2]) {
+		isInside[peer.Host.Address()] = true
+	}
+	healAt := n.Now() + time.Minute
+	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if n.Now() >= healAt || isInside[sender.Address()] == isInside[packet.To] {
+			n.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	n.RunFor(3 * time.Minute)
+	require.Equal(t, configs, n.WaitUntilHealthy(time.Second))
+}

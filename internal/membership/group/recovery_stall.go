@@ -15,6 +15,10 @@ import (
 func (m *membership) detectStall() bool {
 	reports := m.getReports()
 	vacantCount := reports.ListVacant().Count()
+	if m.hasPartitionHealed() {
+		// The other members are withdrawing their reports.
+		vacantCount = 0
+	}
 	m.stallDetector.Observe(m.env.Now(), reports.Suspects.Count(), vacantCount)
 	wait := recovery.Wait{
 		HandoffStartedAt: max(m.frozenAt, m.orderedAt, m.createdAt),

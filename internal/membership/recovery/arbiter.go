@@ -47,6 +47,8 @@ type ArbiterOptions struct {
 	Slot   int
 	// A request expires after RequestLifetime, because the stall may end.
 	RequestLifetime, SampleInterval time.Duration
+	// IsPartitioned reports whether the member lacks a quorum, or has recently done so. No sample can then allow an order.
+	IsPartitioned func() bool
 	// OnChange runs when the result of AllowsOrder may have become true.
 	OnChange func()
 }
@@ -130,7 +132,7 @@ type connectivitySample struct {
 // same, so a repeated sample takes the same groups and refreshes their routes first.
 func (a *Arbiter) SampleConnectivity() {
 	o, isRepeated := a.options, a.sampledAt != 0
-	if !a.HasPendingRequest() || !env.TryStartInterval(o.Env, &a.sampledAt, max(o.SampleInterval, 2*probeTimeout)) {
+	if !a.HasPendingRequest() || o.IsPartitioned() || !env.TryStartInterval(o.Env, &a.sampledAt, max(o.SampleInterval, 2*probeTimeout)) {
 		return
 	}
 	a.isConnected = false

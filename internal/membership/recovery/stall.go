@@ -101,7 +101,12 @@ func (d *StallDetector) GetIsolationAge(now time.Duration) time.Duration {
 
 // WasPartitioned reports whether the member has recently been isolated for over a heartbeat.
 func (d *StallDetector) WasPartitioned(now time.Duration) bool {
-	return env.IsRecent(d.partitionedAt, now, d.timing.Batch)
+	return d.WasPartitionedWithin(now, d.timing.Batch)
+}
+
+// WasPartitionedWithin reports whether the member has been isolated for over a heartbeat, until at most maxAge ago.
+func (d *StallDetector) WasPartitionedWithin(now, maxAge time.Duration) bool {
+	return env.IsRecent(d.partitionedAt, now, maxAge)
 }
 
 // RecordProgress records that the takeover of id, a member of a successor, advances. That tells a slow handoff from one
