@@ -11,7 +11,7 @@ No attack gave a stale or forged answer, a crash, or growing memory. Five made l
 | The same colluders after that fix, and a client that skips 21 members | 1.80 s at a round trip of 60 ms (simulated) | The 43rd answer was a colluder's again | Such rounds do not count, and the time has a limit |
 | Any client offers the ring's first route to each peer | See below | A route counted as superseded only if both its halves were cached | See below |
 | A stall of members whose processors are 55% busy afterwards | 351 of 480 reads failed after the stalls (simulated) | Pauses ended early only below 50%. The test's members reported 0% | The limit is 80%, and the test runs at 70% |
-| All members are replaced while the supervisor is down and the bootstrap peers are paused | New clients failed for 277 s after the resume, against 21 s before (real processes, one run each) | A bootstrap peer pulled from the dead members for 30 minutes. A first fix added seed peers, but only every 3 minutes | Open; see below |
+| All members are replaced while the supervisor is down and the bootstrap peers are paused | New clients failed for 277 s after the resume, against 21 s before (real processes, one run each) | A bootstrap peer pulled from the dead members for 30 minutes. A first fix added seed peers, but only every 3 minutes | See below |
 
 ## Retired ancestors
 
@@ -29,11 +29,13 @@ Simulated, with 256 groups and 400 peers:
 A route is now dropped once a newer one lies two splits below it. A peer accepts offers only for the pages whose routes it holds, and only the route that it has requested.
 The rule "a descendant is two epochs newer" would also drop the direct parent, but was rejected unmeasured: the parent is the only route to a half whose own route is unknown.
 
-**Open:** a colluder that a peer asks for a route can still supply a retired one of a range in which that peer caches none. Its lookups in that range are then slow until one finds a current route. That was not measured.
+**Open:** a colluder that a peer asks for a route can still supply a retired one of a range in which that peer caches none. The answer is never stale, because a retired group has at most 42 votes.
+But a new client's first read then takes 3.1 to 5.0 s if 21 former members vote, and 5.3 to 6.0 s if 42 do (simulated, four seeds). The next one takes under 0.5 s.
+A fetched route could count as unconfirmed if its list is over an hour old, as a saved one does. We did not build that: in a long supervisor outage, every fetch would then start a search.
 
 ## Bootstrap peers that miss a replaced group
 
-This is open. In a ring of up to 64 groups, a peer without a slot pulls routes every 3 minutes, from one source. Two remedies ran on real processes with local timing, and neither was kept:
+In a ring of up to 64 groups, a peer without a slot pulls routes every 3 minutes, from one source. Two remedies ran on real processes with local timing, and neither was kept:
 
 | Remedy | Resume right after the replacement | Resume 170 s later |
 |---|---|---|
@@ -42,6 +44,12 @@ This is open. In a ring of up to 64 groups, a peer without a slot pulls routes e
 
 The seed peers probably held the same obsolete route, because they also pull every 3 minutes. The first remedy also changed which violation the seeds of `TestViolationWithTooManyColludersIsNotAFailure` meet first, so that test failed.
 One interval of 45 s for all peers was not tried.
+
+No pull can be enough. In a simulation whose bootstrap peer's seed peers had left too, new clients still failed after 30 minutes, on three seeds of three.
+The group must push, and its [offers](route-offers.md) were meant for that. But they compared a configuration only with its predecessor, so a replacement of one member at a time caused none.
+A group now also offers its route while its proof has over one step without a countersignature. New clients then read 0.35 s after a resume that follows the replacement, and 5 to 21 s after one
+that comes 10 minutes later (simulated, five seeds). Each monitor sends up to 12 small datagrams a minute for it, only while no supervisor signs.
+A peer that has missed a replacement which the supervisor had countersigned to the end before it failed still depends on its seed peers.
 
 ## What held
 

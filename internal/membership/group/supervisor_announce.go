@@ -38,9 +38,10 @@ func (m *membership) contactSupervisor() {
 }
 
 // offerRoute spreads the configuration if it keeps few reachable members of a predecessor. Other peers refresh
-// a route by asking those, and once all have left, only the supervisor could name the successor.
+// a route by asking those, and once all have left, only the supervisor could name the successor. Several
+// steps without the supervisor can have that effect together, on a peer that has missed them.
 func (m *membership) offerRoute() {
-	keepsFewEntries := slices.ContainsFunc(m.predecessors, func(predecessor *view) bool {
+	mayBeUnknown := len(m.proof.Steps) > 1 || slices.ContainsFunc(m.predecessors, func(predecessor *view) bool {
 		keptCount := 0
 		for slot := range predecessor.config.Reachable().All() {
 			if slices.Contains(m.config.Members, predecessor.config.Members[slot]) {
@@ -50,7 +51,7 @@ func (m *membership) offerRoute() {
 		return keptCount <= m.config.FaultLimit()
 	})
 	interval := min(m.env.Now()-m.createdAt, 2*m.timing.Batch) / 2
-	if keepsFewEntries && m.config.Monitors().Has(m.slot) && m.tryStartInterval(&m.offeredAt, max(interval, m.timing.Tick)) {
+	if mayBeUnknown && m.config.Monitors().Has(m.slot) && m.tryStartInterval(&m.offeredAt, max(interval, m.timing.Tick)) {
 		m.router.OfferRoute(m.config.Ref)
 	}
 }
