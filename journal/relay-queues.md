@@ -61,4 +61,9 @@ A relay reports the wait of the datagram's own flow, so a flood by another sende
 A dead relay reports no queue, and would attract all calls; it gets one trial a second. With three slow relays and a dead one, 355 of 400 calls succeed, against 172 before.
 
 **Open.** Without a reachable member, 18% of the writes time out (seed 94, the first such seed that completes).
-On seed 80, the preload gets no vote for over 10 minutes, with and without these changes. The supervisor creates that ring before the peers behind NAT have relays. That this leaves the group without any is a guess.
+
+## A new group without any relay
+
+On seed 80, the preload got no vote for over 10 minutes. The supervisor took a new group's relays only from the contacts of its members, and it created the ring 0.6 to 1.3 s before they found theirs.
+So the first route had no address at all. A missing relay causes no epoch, and a client cannot fetch hints from members that it cannot reach.
+Such a draft now takes its relays from the supervisor's seed peers, also in a reset. Seed 80 then serves at least 99% of its lookups.

@@ -106,6 +106,10 @@ func (s *Supervisor) draftConfig(prefix keyspace.Prefix, contacts []*ring.Contac
 		config.Members, candidates = append(config.Members, contact.ToMember()), append(candidates, *contact)
 	}
 	config.SetOutsideRelays(candidates)
+	if len(config.AppendRelays(nil)) == 0 {
+		// The members have registered before they had relays. No client could reach them until the next epoch.
+		config.SetOutsideRelays(s.registry.SampleSeedPeers(message.MaxSeedPeers, s.env.Random(), s.env.Now()))
+	}
 	return config
 }
 

@@ -6,10 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/testnet/driver"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/scenario"
-	"pollen.example/pollen/internal/testnet/simulate"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -30,20 +28,13 @@ func TestFewReachableMembersCarryTheLoadOfTheirGroup(t *testing.T) {
 	}
 }
 
-// silentGroupSeed is the only seed up to 94 of few_reachable_members_symmetric whose preload fails.
-const silentGroupSeed = 80
-
-func TestKnownBugNewGroupBehindSymmetricNATGivesNoVotes(t *testing.T) {
+// On seed 80, no member is reachable, and the supervisor creates the ring before any has registered a relay.
+func TestNewGroupWhoseMembersHaveNoRelaysYetServes(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	loaded, err := scenario.Load("testdata/overload/few_reachable_members_symmetric.toml")
-	require.NoError(t, err)
-	loaded.Seed = silentGroupSeed
-	backend := simulate.New(simulate.Options{})
-	_, err = driver.Run(t.Context(), loaded, backend, driver.Options{Directory: t.TempDir()})
-	knownbug.ExpectFailure(t, "preload: .* 0 usable votes", func(t require.TestingT) { require.NoError(t, err) }, func() {
-		require.Empty(t, backend.Findings().Violation)
-	})
+	result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed = 80 })
+	require.True(t, result.Check.Passed(), result.Check.Examples)
+	require.GreaterOrEqual(t, float64(result.Lookups.SuccessShare), 0.99)
 }
 
 // countReachableMembers runs only the genesis of few_reachable_members_symmetric.
@@ -61,7 +52,7 @@ func TestKnownBugRelaysLimitTheWritesOfAGroupWithoutReachableMembers(t *testing.
 	seenCounts := map[int]bool{}
 	for seed := uint64(1); !seenCounts[0] || !seenCounts[1]; seed++ {
 		require.LessOrEqual(t, seed, uint64(maxSeed), "the seeds lack a group with no or with one reachable member")
-		if seed == silentGroupSeed || seenCounts[1] && seed > minSeedCount && countReachableMembers(t, seed) > 0 {
+		if seenCounts[1] && seed > minSeedCount && countReachableMembers(t, seed) > 0 {
 			continue
 		}
 		result := simulateOverload(t, "few_reachable_members_symmetric", 0, func(s *scenario.Scenario) { s.Seed = seed })
