@@ -8,8 +8,10 @@ import (
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -45,5 +47,32 @@ func TestOfferOfARetiredRouteDisplacesNoRow(t *testing.T) {
 		client.Endpoint.Send(ring.Contact{ID: victim.Endpoint.Self(), Address: victim.Address()}, &message.RouteOffer{Ref: offer.ref})
 		r.RunFor(time.Second)
 		require.Equal(t, rowCount, r.countUsableRows(victim), "after the offer of %s", offer.ref)
+	}
+}
+
+// The retired group gives as many votes for an old version as it can: those of 21 colluders, and of 21 members that have missed its end.
+func TestKnownBugRetiredRouteOfAnUncachedRangeDelaysTheFirstRead(t *testing.T) {
+	for _, currentDepth := range []uint8{0, 2} {
+		c := static.New(t)
+		faulty, honest, former, members := c.AddClient(routing.Options{}), c.AddClient(routing.Options{}), c.AddMembers(64), c.AddMembers(64)
+		c.Parameters.Bootstrap = []ring.Contact{{Address: faulty.Address()}, {Address: honest.Address()}}
+		old, saved := c.SignValue("presence", 1), c.SignValue("presence", 2)
+		retired := c.Certify("*", 0, former)
+		static.AddMemberships(retired, former[:42], true)
+		c.StoreRecord(old, former)
+		static.Corrupt(former[:21], static.ClaimRecord(old))
+		static.ServeRoute(former[:21], retired)
+		faulty.Delay = time.Millisecond
+		faulty.Router.Add(retired)
+		honest.Router.Add(c.StartGroup(saved.Key().Prefix(currentDepth).String(), 9, members))
+		c.StoreRecord(saved, members)
+
+		reader := c.AddReader()
+		require.Equal(t, retired.Config().Ref, static.Await(c, func(onDone func(*routing.Route)) {
+			reader.Router.Await(saved.Key(), routing.SearchOptions{}, onDone)
+		}).Config.Ref)
+		// MeasureLatency also requires the saved version.
+		knownbug.ExpectMiss(t, "duration of the first read", c.MeasureLatency(reader, saved), 2*time.Second, 8*time.Second)
+		require.Less(t, c.MeasureLatency(reader, saved), time.Second/2, "second read at depth %d", currentDepth)
 	}
 }
