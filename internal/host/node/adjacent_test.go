@@ -73,18 +73,36 @@ func TestAdjacentRangesAreRecoveredBeforeAnyCopyEnds(t *testing.T) {
 	n.ServeFor(time.Second)
 }
 
-// signEarlyOrder returns two ranges of which the second has ordered the recovery of the first during its own copies.
-func signEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Config) {
+// signEarlyOrder returns two ranges of which the second has ordered the recovery of the first during its own copies, and
+// a function that lists the members that have published their signature of that order.
+func signEarlyOrder(t *testing.T) (n *testNetwork, stalled, recovered []*ring.Config, listSigners func() []*testPeer) {
 	n, stalled = stallAdjacentRanges(t, 2, 45*time.Second)
+	var signedSlots ring.Slots
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
+		if update, isUpdate := m.(*message.Update); isUpdate {
+			for _, statement := range update.Statements {
+				if statement.Kind == ring.ClaimOrder {
+					signedSlots = signedSlots.With(int(statement.Slot))
+				}
+			}
+			for _, certificate := range update.Certificates {
+				if certificate.Kind == ring.ClaimOrder {
+					signedSlots |= certificate.Signers
+				}
+			}
+		}
+		return false
+	}
 	n.WaitUntil(90*time.Second, func() bool { return n.findRecovery(stalled[0]) != nil })
 	recovered = []*ring.Config{n.findRecovery(stalled[0]), n.findRecovery(stalled[1])}
 	require.False(t, n.isActive(recovered[1]))
-	return n, stalled, recovered
+	isOther := func(peer *testPeer) bool { return !signedSlots.Has(recovered[1].FindSlot(peer.Key.ID())) }
+	return n, stalled, recovered, func() []*testPeer { return slices.DeleteFunc(n.ListMembers(recovered[1]), isOther) }
 }
 
 func TestSecondRecoveryOfAnArbiterCarriesItsEarlyOrder(t *testing.T) {
 	slowtest.Skip(t)
-	n, stalled, recovered := signEarlyOrder(t)
+	n, stalled, recovered, _ := signEarlyOrder(t)
 	var survivors []*testPeer
 	for _, peer := range n.ListMembers(recovered[1]) {
 		if stalled[1].FindSlot(peer.Key.ID()) < 0 {
@@ -106,7 +124,8 @@ func TestSecondRecoveryOfAnArbiterCarriesItsEarlyOrder(t *testing.T) {
 
 func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 	slowtest.Skip(t)
-	n, stalled, recovered := signEarlyOrder(t)
+	n, stalled, recovered, listSigners := signEarlyOrder(t)
+	require.GreaterOrEqual(t, len(listSigners()), recovered[1].Quorum())
 	plan := cluster.BuildRecovery(stalled[1], recovered[1])
 	plan.Config.Members = recovered[1].Members
 	description := &message.Description{Succession: plan, Order: n.ForgeArbiterOrder(plan)}
@@ -115,7 +134,7 @@ func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 	}
 	n.RunFor(5 * time.Second)
 	require.True(t, hasPromised(n.Peers, stalled[1]))
-	require.False(t, hasPromised(n.Peers, recovered[1]))
+	require.False(t, hasPromised(listSigners(), recovered[1]))
 
 	// The next plan replaces that one too, and has the order.
 	configs := n.WaitUntilHealthy(10 * time.Minute)
@@ -125,7 +144,7 @@ func TestSignersOfAnEarlyOrderPromiseToNoRecoveryWithoutIt(t *testing.T) {
 
 func TestArbiterGivesNoSecondEarlyOrderForAConflictingPlan(t *testing.T) {
 	slowtest.Skip(t)
-	n, stalled, recovered := signEarlyOrder(t)
+	n, stalled, recovered, _ := signEarlyOrder(t)
 	r := &conflictingRequests{testNetwork: n, stalled: stalled[0], other: recovered[1]}
 	r.signRequests()
 	r.first.Succession = ring.Succession{Config: recovered[0], Predecessors: stalled[:1]}

@@ -18,7 +18,7 @@ func TestEvictedMembersSignAPlanWithTheEarlyOrderOfTheirSuccessor(t *testing.T) 
 	slowtest.Skip(t)
 	for crashedSurvivorCount := 1; crashedSurvivorCount <= 3; crashedSurvivorCount++ {
 		t.Run(fmt.Sprint(crashedSurvivorCount, " survivors crash"), func(t *testing.T) {
-			n, stalled, recovered := signEarlyOrder(t)
+			n, stalled, recovered, _ := signEarlyOrder(t)
 			isRunning := func(peer *testPeer) bool { return peer.Host.IsRunning() }
 			evicted := slices.DeleteFunc(n.ListMembers(stalled[1]), isRunning)
 			isNewcomer := func(peer *testPeer) bool { return stalled[1].FindSlot(peer.Key.ID()) < 0 }
