@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -59,4 +60,34 @@ func TestResetOfOneRangeRepairsARingInWhichAllGroupsHaveStalled(t *testing.T) {
 			o.WriteAll()
 		})
 	}
+}
+
+// The lower half is stalled only during the survey, and could serve again without a reset.
+func TestKnownBugResetSealsABrieflyStalledRangeWhileTheSupervisorCannotSample(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 120, 1)
+	lower, upper := o.listMembers(0), o.listMembers(1)
+	o.file.Bootstrap = []ring.Contact{{Address: lower[0].Host.Address()}, {Address: upper[0].Host.Address()}}
+	o.RestoreSupervisor(store.Snapshot{})
+	cluster.CrashPeers(upper[minPromises:])
+	restarting := slices.DeleteFunc(slices.Clone(lower), func(peer *cluster.Peer) bool { return slices.Contains(upper, peer) })
+	restarting = restarting[len(restarting)-minPromises:]
+	cluster.CrashPeers(restarting)
+	var signedAt time.Duration
+	o.runAtStep(loader.StepSign, func() {
+		signedAt = o.Now()
+		o.RestartPeers(restarting)
+	})
+	o.startReset(loader.Request{Prefixes: upperHalf, MembersGone: true})
+	o.WaitUntil(time.Minute, func() bool { return signedAt != 0 })
+	o.RunFor(20 * time.Second)
+	name := cluster.BuildName(0)
+	for index := 1; !lowerHalf[0].Contains(cluster.DeriveKey(name)); index++ {
+		name = cluster.BuildName(index)
+	}
+	o.WaitUntil(runTimeout, func() bool { return o.Get(name).Err == nil })
+	knownbug.ExpectMiss(t, "outage of the lower half", o.Now()-signedAt, time.Minute, 8*time.Minute)
+	require.True(t, o.waitForExit())
+	require.NoError(t, o.err)
+	o.RequireAllSaved()
 }
