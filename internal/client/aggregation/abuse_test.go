@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
@@ -60,23 +61,48 @@ func TestOneAddressLeavesAnAggregatorToOtherReaders(t *testing.T) {
 	}
 }
 
-// Each address sends one request a second to each member, and so stays within the budget of one source.
-func TestFloodFromManyAddressesDoesNotDisplaceReads(t *testing.T) {
-	const addressCount, readCount = 300, 10
-	c := static.New(t)
+// startFlood makes 300 addresses each ask every member for the record large once in each interval.
+func startFlood(t *testing.T, interval time.Duration) (c *static.Cluster, proof *ring.Proof, saved, large *record.Record) {
+	const addressCount = 300
+	c = static.New(t)
 	members, saved := c.AddMembers(4), signPresence(c)
-	large := c.Sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
-	proof := c.StartGroup("*", 1, members)
+	large = c.Sign(record.Record{Name: "large", Sequence: 1, Value: make([]byte, record.MaxValueSize)})
+	proof = c.StartGroup("*", 1, members)
 	c.StoreRecord(saved, members)
 	c.StoreRecord(large, members)
 	for range addressCount {
-		c.AddFlooder(proof, time.Second, &message.Read{Key: large.Key(), NeedsValue: true})
-		c.RunFor(time.Second / addressCount)
+		c.AddFlooder(proof, interval, &message.Read{Key: large.Key(), NeedsValue: true})
+		c.RunFor(interval / addressCount)
 	}
 	c.RunFor(5 * time.Second)
+	return c, proof, saved, large
+}
+
+// Each address sends one request a second to each member, and so stays within the budget of one source.
+func TestFloodFromManyAddressesDoesNotDisplaceReads(t *testing.T) {
+	const readCount = 10
+	c, proof, saved, large := startFlood(t, time.Second)
 	for _, expected := range []*record.Record{saved, large} {
 		for range readCount {
 			c.RequireRecord(c.AddReader(proof), expected)
 		}
 	}
+}
+
+// At this rate, each address stays within its budget although its refused requests count too.
+func TestKnownBugSlowFloodFromManyAddressesDisplacesReads(t *testing.T) {
+	slowtest.Skip(t)
+	const readCount = 200
+	c, proof, saved, _ := startFlood(t, 5*time.Second)
+	failedCount := 0
+	for range readCount {
+		result := c.Get(c.AddReader(proof), saved.Key())
+		if result.Err != nil {
+			require.ErrorIs(t, result.Err, lookup.ErrUnavailable)
+			failedCount++
+		} else {
+			require.Equal(t, saved, result.Record)
+		}
+	}
+	knownbug.ExpectMiss(t, "failed reads", failedCount, 0, readCount/3)
 }
