@@ -29,6 +29,7 @@ The unit test had shown exactly that, and I had first changed its fake instead o
 In the first 20 s of that warm-up, 461 of 552 lookups were unavailable, while about 900 reads of watches succeeded each second. From the code: a lookup waits behind up to 192 first reads of its own client, and yields to them after
 a quarter of its shorter timeout. If all reads of watches yielded instead, a busy client's watches might become unavailable.
 So only those yield that have no state to withdraw. In `TestLookupsPassTheFirstReadsOfWatches`, the failed lookups fell from 22, 27 and 21 of 40 to 0, 1 and 5 (simulated, seeds 0 to 2). The watches had 1,140 to 1,510 of 2,400 states after 20 s, against 1,040 to 1,430.
+A tester then starved ten new watches for 47 s with 400 concurrent lookups, so those reads now get one grant in four.
 
 ## What held
 

@@ -87,7 +87,7 @@ type Call struct {
 	IsPrepared bool
 	// NeedsNoQuorum says that the value alone can end the read, which then never postpones the request for it.
 	NeedsNoQuorum bool
-	// IsBackground makes each round of a read wait until no other read does.
+	// IsBackground makes each round of a read yield to other reads.
 	IsBackground bool
 	nonce        [8]byte
 	// digest is that of the queries. It is set when the first one is built.

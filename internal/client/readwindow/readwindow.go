@@ -17,7 +17,7 @@ const (
 	MaxReads = 256
 	// MaxRangeReads of them may be in one range, so that a range without a quorum cannot delay the others.
 	MaxRangeReads = 192
-	// Background is the deadline of a round that yields to all others, even to late ones.
+	// Background is the deadline of a round that yields to all others, but for a small share of the window.
 	Background time.Duration = -1
 	// maxRangeWrites exceeds the writes that the write queue starts in one range.
 	maxRangeWrites = 1024

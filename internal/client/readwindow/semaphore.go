@@ -13,6 +13,7 @@ const (
 	// A window of one round is still too large if many clients share a group. Each further round that an overload fails
 	// doubles the pause before the next, within these limits, and each success takes a fifth off.
 	minPause, maxPause = time.Second, 8 * time.Second
+	backgroundDivisor  = 4
 	// congestionMemory is how long an idle window keeps a reduced capacity.
 	congestionMemory = 5 * time.Second
 )
@@ -28,7 +29,10 @@ type semaphore struct {
 	decreasedAt, succeededAt    time.Duration
 	// waiting and late are in order of arrival. The newest of late is admitted first.
 	waiting, late []*permit
-	isScheduled   bool
+	// background gets one in backgroundDivisor grants while others wait. grantCount counts those since its last.
+	background  []*permit
+	grantCount  int
+	isScheduled bool
 	// pause is zero unless the capacity is 1. No round starts before resumesAt.
 	pause, resumesAt time.Duration
 }
@@ -50,13 +54,13 @@ type permit struct {
 // acquire runs onGranted later, once the semaphore has capacity. With isFirst, the claim precedes those that wait.
 func (s *semaphore) acquire(isFirst bool, deadline time.Duration, onGranted func()) *permit {
 	now := s.env.Now()
-	if s.used+len(s.waiting)+len(s.late) == 0 && !env.IsRecent(s.decreasedAt, now, congestionMemory) && !s.isPausing() {
+	if s.used+s.countClaims() == 0 && !env.IsRecent(s.decreasedAt, now, congestionMemory) && !s.isPausing() {
 		s.capacity, s.pause = s.maxCapacity, 0
 	}
 	p := &permit{semaphore: s, lateAt: now + (deadline-now)/lateDivisor, onGranted: onGranted}
 	switch {
 	case deadline == Background:
-		s.late = slices.Insert(s.late, 0, p)
+		s.background = append(s.background, p)
 	case isFirst:
 		s.waiting = slices.Insert(s.waiting, 0, p)
 	default:
@@ -65,6 +69,8 @@ func (s *semaphore) acquire(isFirst bool, deadline time.Duration, onGranted func
 	s.scheduleGrants()
 	return p
 }
+
+func (s *semaphore) countClaims() int { return len(s.waiting) + len(s.late) + len(s.background) }
 
 func (s *semaphore) isPausing() bool {
 	return s.pause > 0 && s.env.Now() < s.resumesAt+congestionMemory
@@ -126,18 +132,22 @@ func (s *semaphore) shortenPause() {
 }
 
 func (s *semaphore) scheduleGrants() {
-	if !s.isScheduled && len(s.waiting)+len(s.late) > 0 {
+	if !s.isScheduled && s.countClaims() > 0 {
 		s.isScheduled = true
 		s.env.After(0, s.grant)
 	}
 }
 
 func (s *semaphore) grant() {
-	for s.sortOutLate(); s.used < s.capacity && s.env.Now() >= s.resumesAt && len(s.waiting)+len(s.late) > 0; s.sortOutLate() {
+	for s.sortOutLate(); s.used < s.capacity && s.env.Now() >= s.resumesAt && s.countClaims() > 0; s.sortOutLate() {
 		var p *permit
-		if len(s.waiting) > 0 {
+		s.grantCount++
+		switch {
+		case len(s.background) > 0 && (s.grantCount >= backgroundDivisor || len(s.background) == s.countClaims()):
+			p, s.background, s.grantCount = s.background[0], s.background[1:], 0
+		case len(s.waiting) > 0:
 			p, s.waiting = s.waiting[0], s.waiting[1:]
-		} else {
+		default:
 			p, s.late = s.late[len(s.late)-1], s.late[:len(s.late)-1]
 		}
 		if !p.isReleased {

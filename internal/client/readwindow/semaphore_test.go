@@ -58,3 +58,22 @@ func TestOnlyAnOverloadPausesTheRounds(t *testing.T) {
 	c.RunFor(2*maxPause + congestionMemory)
 	require.Zero(t, runRounds(2, false, false), "an idle window forgets the pauses")
 }
+
+func TestBackgroundRoundsGetAQuarterOfABusyWindow(t *testing.T) {
+	c := virtual.New(1)
+	window, order := newSemaphore(c.AddHost("client", virtual.MakeAddress(1)), 1), ""
+	c.RunFor(time.Second)
+	addClaims := func(name string, count int, deadline time.Duration) {
+		for range count {
+			var claim *permit
+			claim = window.acquire(false, deadline, func() {
+				order += name
+				claim.release(true)
+			})
+		}
+	}
+	addClaims("b", 4, Background)
+	addClaims("r", 7, c.Now()+time.Minute)
+	c.RunFor(time.Second)
+	require.Equal(t, "rrrbrrrbrbb", order)
+}

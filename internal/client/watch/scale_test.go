@@ -155,13 +155,14 @@ func TestLookupsPassTheFirstReadsOfWatches(t *testing.T) {
 		}
 	}
 	core.SetCosts(virtual.ComputeCosts(30, 0, 1))
-	failureCount, stateCount := 0, 0
+	failureCount, keysWithState := 0, map[keyspace.Key]bool{}
 	for watcherIndex := range watcherCount {
 		watcher := c.AddReader(proofs...)
 		for index := range watchCount {
-			watcher.Client.Watch(record.DeriveKey(c.Owner.ID(), fmt.Sprint(watcherIndex, "/", index)), func(result lookup.GetResult) {
+			key := record.DeriveKey(c.Owner.ID(), fmt.Sprint(watcherIndex, "/", index))
+			watcher.Client.Watch(key, func(result lookup.GetResult) {
 				if result.Err == nil {
-					stateCount++
+					keysWithState[key] = true
 				}
 			})
 		}
@@ -177,5 +178,5 @@ func TestLookupsPassTheFirstReadsOfWatches(t *testing.T) {
 	}
 	c.RunFor(2 * time.Minute)
 	require.LessOrEqual(t, failureCount, watcherCount*lookupCount/4, "failed lookups")
-	require.Equal(t, watcherCount*watchCount, stateCount, "first states")
+	require.Len(t, keysWithState, watcherCount*watchCount)
 }
