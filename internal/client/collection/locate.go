@@ -183,6 +183,8 @@ func (c *Call) isRouteSuspect() bool {
 func (c *Call) searchRoute() {
 	l := &c.locator
 	options := routing.SearchOptions{Width: c.collector.chooseSearchWidth(), IsSuspect: true, IsRetry: l.searchCount > 0, Trace: c.Trace}
+	// An honest member still votes in the route, as in every group during a partition.
+	options.IsPrecaution = c.target.IncludesHonestMember(c.target.Voted())
 	l.searchCount, l.searchedAt = l.searchCount+1, c.collector.env.Now()
 	l.cancelStep = c.collector.router.Search(c.Key, options, func(found *routing.Route, _ error) {
 		delay := routing.SearchInterval

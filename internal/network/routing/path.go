@@ -32,7 +32,7 @@ type hop struct {
 
 // startPath sends the first request of a new path, and reports whether any peer is left for that.
 func (s *search) startPath() bool {
-	if s.pathCount == maxPaths || !s.hasBudget(false) {
+	if s.pathCount == maxPaths || s.options.IsPrecaution && s.pathCount == entryPeriod || !s.hasBudget(false) {
 		return false
 	}
 	position := s.pathCount % entryPeriod

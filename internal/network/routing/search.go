@@ -44,7 +44,9 @@ type SearchOptions struct {
 	IsSuspect bool
 	// IsRetry says that an earlier search was of no use. The search then starts at a bootstrap peer.
 	IsRetry bool
-	Trace   tracing.Tracer
+	// IsPrecaution says that a newer route is unlikely. The search then follows only entryPeriod paths.
+	IsPrecaution bool
+	Trace        tracing.Tracer
 
 	// ConfirmationCount, if positive, makes the search look beyond the cached route, until that many
 	// members know nothing newer.
