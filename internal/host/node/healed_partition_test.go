@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/membership/group"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
@@ -36,4 +37,27 @@ func TestRequestFromAHealedPartitionGetsNoOrder(t *testing.T) {
 	})
 	n.RunFor(3 * time.Minute)
 	require.Zero(t, n.FindMaxGeneration())
+}
+
+func TestArbiterKeepsNoRequestFromTheMinuteAfterItsPartition(t *testing.T) {
+	slowtest.Skip(t)
+	n, configs := startDisjointGroups(t, 1)
+	n.SupervisorHost.Kill()
+	isOutside := map[netip.AddrPort]bool{}
+	for _, member := range configs[1].Members[:3] {
+		isOutside[member.Address] = true
+	}
+	healAt := n.Now() + 55*time.Second
+	n.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		if n.Now() >= healAt || isOutside[sender.Address()] == isOutside[packet.To] {
+			n.Deliver(virtual.DefaultDelay, packet)
+		}
+	})
+	n.RunFor(healAt + 50*time.Second - n.Now())
+	request := n.SignRequest(configs[0], cluster.BuildRecovery(configs[0]))
+	for slot := range configs[1].Members {
+		n.Client.Transport.Send(configs[1].Contact(slot), request)
+	}
+	n.RunFor(2 * time.Minute)
+	require.False(t, n.HasMembership(func(status group.Status) bool { return status.Config.Order != nil }))
 }

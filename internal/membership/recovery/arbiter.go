@@ -105,6 +105,10 @@ func (a *Arbiter) AcceptRequest(request *message.OrderRequest) {
 	if !MayOrder(request, o.Network) || a.HasPendingRequest() && compareRequests(request, a.request) <= 0 {
 		return
 	}
+	if request.Permit == nil && o.IsPartitioned() {
+		// The request could outlast the wait after the partition. A group that is still stalled then repeats it.
+		return
+	}
 	// A replayed request for a configuration that has since been replaced needs no order. After a merge and a new split
 	// it could get a conflicting one, and the route may be missing.
 	stalled := request.Stalled.Config()
