@@ -25,7 +25,7 @@ func (m *membership) newPlanner() *planner.Planner {
 		Order:         planner.Order{Value: m.arbiter.BuildOrder(false), IsAllowed: m.allowsOrder(false)},
 		StrictOrder:   planner.Order{Value: m.arbiter.BuildOrder(true), IsAllowed: m.allowsOrder(true)},
 		OpenSignature: m.openSignature, IsOpenSignature: m.isOpenSignature,
-		Merge: m.describeMerge(), WasPartitioned: m.stallDetector.WasPartitioned(m.env.Now()),
+		Merge: m.describeMerge(), WasPartitioned: m.stallDetector.WasPartitioned(m.env.Now()) && m.haveFailedMembersReturned(),
 	}
 	// The supervisor repeats its offer. One that too few members have got must not look like a stall.
 	if env.IsRecent(m.offer.receivedAt, m.env.Now(), m.timing.Stall/2) {

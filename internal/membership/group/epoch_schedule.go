@@ -93,7 +93,7 @@ func (m *membership) scheduleEpoch() {
 	case m.stallDetector.IsIsolated() && (proposal.Vacant.Count() > m.config.FaultLimit() || m.stallDetector.GetIsolationAge(now) < 2*m.timing.Batch):
 		// The agreement would wait for a quorum, and decide an epoch without any change when a partition ends. If the
 		// reports never show the loss of the quorum, its timeout must show the stall.
-	case !hasTransition && (m.awaitsReturn() || m.followsPartition(proposal)):
+	case !hasTransition && (m.awaitsReturn() || m.followsPartition()):
 		m.scheduleTick(m.timing.Overdue)
 	case !hasTransition && m.expectsVacancies(proposal):
 		m.scheduleTick(m.timing.Debounce)
@@ -119,10 +119,23 @@ func (m *membership) followsSlowHandoff() bool {
 
 // followsPartition reports whether a partition has just ended, and the group can wait until its reports are withdrawn.
 // The epochs of all groups would otherwise add to the load of that time.
-func (m *membership) followsPartition(proposal *message.Proposal) bool {
+func (m *membership) followsPartition() bool {
 	areSuspectsReturning := m.stallDetector.WasPartitionedWithin(m.env.Now(), overload.ExtendTimeout(m.transport, 2*m.timing.Probe, overload.Fallback))
-	hasSlack := !m.getReports().HasManySuspects() || m.areVacanciesStale(proposal) || areSuspectsReturning
-	return m.stallDetector.WasPartitioned(m.env.Now()) && !m.stallDetector.IsIsolated() && hasSlack && !m.config.IsListExhausted()
+	hasSlack := !m.getReports().HasManySuspects() || m.haveFailedMembersReturned() || areSuspectsReturning
+	return m.isSettling() && !m.stallDetector.IsIsolated() && hasSlack && !m.config.IsListExhausted()
+}
+
+// haveFailedMembersReturned reports whether over a quarter of the members that the reports would evict answer.
+func (m *membership) haveFailedMembersReturned() bool {
+	reports := m.getReports()
+	failed := reports.ListFailed()
+	return 4*(failed&^reports.Suspects).Count() > failed.Count()
+}
+
+// isSettling reports whether a partition has ended within one to two batch intervals. That time differs between the groups,
+// so that their postponed epochs do not coincide.
+func (m *membership) isSettling() bool {
+	return m.stallDetector.WasPartitionedWithin(m.env.Now(), m.timing.Batch+m.timing.Batch*time.Duration(m.hash[0])/256)
 }
 
 // expectsVacancies reports whether the probes or reports of more failures are on their way. It does so

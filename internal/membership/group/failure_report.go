@@ -92,7 +92,7 @@ func (m *membership) listReportedSuspects() ring.Slots {
 // hasPartitionHealed reports whether the member has recently regained its quorum, with at least half of the slack. It then
 // withdraws its whole report. One that named the last suspects would change with each return, and cause an epoch in every group.
 func (m *membership) hasPartitionHealed() bool {
-	return m.stallDetector.WasPartitioned(m.env.Now()) && !m.getReports().HasManySuspects()
+	return m.isSettling() && !m.getReports().HasManySuspects()
 }
 
 // isReportOpen reports whether the member's own report has yet to take effect. A resignation needs no other

@@ -20,7 +20,7 @@ const maxResizeRound = 2
 
 // Planner is the evidence of one member at one time. It implements agreement.Values.
 type Planner struct {
-	// WasPartitioned is set if the member has recently lacked a quorum for over a heartbeat.
+	// WasPartitioned is set if the member has recently lacked a quorum for over a heartbeat, and many accused members answer again.
 	WasPartitioned bool
 	Reports
 	Network *ring.Network
