@@ -7,7 +7,6 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/format/keyspace"
-	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 )
@@ -32,6 +31,8 @@ type Set struct {
 	router    *routing.Router
 	client    semaphore
 	ranges    *lru.Cache[keyspace.Prefix, *rangeWindows]
+	// congested is the range of the latest congested read.
+	congested *rangeWindows
 }
 
 // NewSet returns windows at their full capacity.
@@ -69,7 +70,7 @@ func (s *Set) GetCapacity(key keyspace.Key, maxSilence time.Duration) int {
 // Permits are the claims of one round of a call on the windows of its range and of the client. The
 // methods of the zero value do nothing.
 type Permits struct {
-	signal            overload.Signal
+	set               *Set
 	ofRange, ofClient *permit
 	// windows are those of the range, if ofRange is set.
 	windows *rangeWindows
@@ -88,7 +89,7 @@ func (s *Set) AcquireFirst(p *Permits, key keyspace.Key, deadline time.Duration,
 }
 
 func (s *Set) acquireForRead(p *Permits, key keyspace.Key, isFirst bool, deadline time.Duration, onGranted func()) {
-	*p = Permits{signal: s.transport}
+	*p = Permits{set: s}
 	acquireOfClient := func() { p.ofClient = s.client.acquire(isFirst, deadline, onGranted) }
 	if route := s.router.FindRoute(key); route != nil {
 		windows := s.openRange(route)
@@ -100,7 +101,7 @@ func (s *Set) acquireForRead(p *Permits, key keyspace.Key, isFirst bool, deadlin
 
 // AcquireForWrite fills p, and runs onGranted once the range of key has capacity, or at once without its route.
 func (s *Set) AcquireForWrite(p *Permits, key keyspace.Key, deadline time.Duration, onGranted func()) {
-	*p = Permits{signal: s.transport, isWrite: true}
+	*p = Permits{set: s, isWrite: true}
 	if route := s.router.FindRoute(key); route != nil {
 		windows := s.openRange(route)
 		p.ofRange, p.windows = windows.writes.acquire(false, deadline, onGranted), windows
@@ -121,7 +122,7 @@ func (p *Permits) ReportLoss() {
 func (p *Permits) reportFailure(isCongestion bool) {
 	isOverloaded := false
 	if p.ofRange != nil {
-		if p.signal.GetLoadDelay() > 0 {
+		if p.set.transport.GetLoadDelay() > 0 {
 			p.windows.probe()
 		}
 		isOverloaded = p.windows.isSaturated()
@@ -133,12 +134,17 @@ func (p *Permits) reportFailure(isCongestion bool) {
 	}
 }
 
-// reduceWindows slows the reads of other ranges only while the load signal, which is a median over many peers, is raised.
+// reduceWindows slows the reads of other ranges only while the load signal, which is a median over many peers, is raised,
+// and only if the previous congestion was in another range. One range without a quorum would otherwise occupy the reduced window.
 func (p *Permits) reduceWindows(isOverloaded bool) {
 	p.ofRange.reportCongestion(isOverloaded)
-	if p.ofClient != nil && p.signal.GetLoadDelay() > rpc.TimeoutMargin {
+	if p.ofClient == nil || p.set.transport.GetLoadDelay() <= rpc.TimeoutMargin {
+		return
+	}
+	if p.windows == nil || p.set.congested != nil && p.set.congested != p.windows {
 		p.ofClient.reportCongestion(false)
 	}
+	p.set.congested = p.windows
 }
 
 // ReportRefusals takes the number of members that have refused the round. One may be faulty or slow, and a write has other leaders.

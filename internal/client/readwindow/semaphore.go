@@ -13,7 +13,9 @@ const (
 	// A window of one round is still too large if many clients share a group. Each further round that an overload fails
 	// doubles the pause before the next, within these limits, and each success takes a fifth off.
 	minPause, maxPause = time.Second, 8 * time.Second
-	backgroundDivisor  = 4
+	// A success within maxPromptRound has met no long queue, and halves the pause.
+	maxPromptRound    = 500 * time.Millisecond
+	backgroundDivisor = 4
 	// congestionMemory is how long an idle window keeps a reduced capacity.
 	congestionMemory = 5 * time.Second
 )
@@ -34,7 +36,7 @@ type semaphore struct {
 	grantCount  int
 	isScheduled bool
 	// pause is zero unless the capacity is 1. No round starts before resumesAt.
-	pause, resumesAt time.Duration
+	pause, resumesAt, lengthenedAt time.Duration
 }
 
 func newSemaphore(e env.Env, maxCapacity int) semaphore {
@@ -98,17 +100,21 @@ func (p *permit) release(succeeded bool) {
 	}
 	if p.grantedAt != 0 {
 		s.used--
-		s.adjust(succeeded && !p.isCongested, p.isOverloaded)
+		s.adjust(p, succeeded && !p.isCongested)
 	}
 	p.isReleased, p.onGranted = true, nil
 	s.scheduleGrants()
 }
 
-// adjust handles the end of a round.
-func (s *semaphore) adjust(succeeded, isOverloaded bool) {
-	switch {
-	case isOverloaded && s.capacity == 1:
-		s.pause = min(max(2*s.pause, minPause), maxPause)
+// adjust handles the end of the round of p. Rounds that have run together lengthen the pause once.
+func (s *semaphore) adjust(p *permit, succeeded bool) {
+	switch now := s.env.Now(); {
+	case p.isOverloaded && s.capacity == 1:
+		if s.pause == 0 || p.grantedAt > s.lengthenedAt {
+			s.pause, s.lengthenedAt = min(max(2*s.pause, minPause), maxPause), now
+		}
+	case succeeded && s.pause > minPause/2 && now-p.grantedAt < maxPromptRound:
+		s.pause /= 2
 	case succeeded && s.pause > minPause/2:
 		s.pause -= s.pause / 5
 	case succeeded:

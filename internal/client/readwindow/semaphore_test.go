@@ -77,3 +77,31 @@ func TestBackgroundRoundsGetAQuarterOfABusyWindow(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, "rrrbrrrbrbb", order)
 }
+
+func TestRoundsThatFailTogetherPauseBrieflyAndPromptSuccessesEndThePause(t *testing.T) {
+	c := virtual.New(1)
+	window := newSemaphore(c.AddHost("client", virtual.MakeAddress(1)), 3)
+	failRounds := func(count int) {
+		var claims []*permit
+		for range count {
+			claims = append(claims, window.acquire(false, c.Now()+time.Minute, func() {}))
+		}
+		c.RunFor(2*window.pause + time.Second)
+		for _, claim := range claims {
+			claim.reportCongestion(true)
+			claim.release(false)
+		}
+	}
+	failRounds(3)
+	require.Equal(t, minPause, window.pause)
+	for range 3 {
+		failRounds(1)
+	}
+	require.Equal(t, maxPause, window.pause)
+	for range 10 {
+		var claim *permit
+		claim = window.acquire(false, c.Now()+time.Minute, func() { claim.release(true) })
+	}
+	c.RunFor(3 * maxPause)
+	require.Zero(t, window.countClaims())
+}
