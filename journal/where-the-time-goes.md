@@ -138,3 +138,8 @@ and the host withheld 10 to 16% of a core instead of 4 to 7%. From outside, the 
 In minute 7 the second run had 25.8 datagrams and 4,150 ms, on faster machines. But **the load rises until the storm ends**, and reads grow by 40% with it. In the storm, 58% of the slowest lookups began on a machine that was over 90% busy,
 and 39% were logins. So the tail of [2,000 peers on half-idle machines](ladder.md#the-storm) did not predict this one.
 Next: trace the stopped range, make groups that are low on members refill sooner, and stop reads from racing a second leader under general overload.
+
+## After the fixes of handoffs and recoveries
+
+The question for the fourth run: does any range still stop? A simulation shows a chain from unfinished copies through a slow handoff to a long recovery, but one range in 256 stopped, and no smaller real ring has shown it.
+The report now describes each stopped range, and says which stores hold its unreadable writes.
