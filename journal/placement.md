@@ -37,7 +37,7 @@ moves nothing, so we chose sortition.
   the registry's maps. Rings do not influence the registry, so eight now sample one, and the year is a sum of 12-day rings.
 - **One continuous year fits for one attacker.** On a shared machine, with huge pages, a day took 7 s without rejoining,
   19 s with a fixed address and 27 s with new addresses. We stopped the last two after 9 and 5 days, and ran the first,
-  the strongest attacker, for 365 days: the target averaged 6.7% and the worst group had 19 colluders.
+  the strongest attacker, for 365 days: the target averaged 6.7% and the worst group had 19 colluders ([report](../reports/placement-year.json)).
 
 ## Faults that the tests found
 

@@ -25,7 +25,7 @@ same kind of read ran side by side on one machine.
 
 The stricter rules keep a high share only of a lower peak. A rule by delay would also stop a client behind a household's constant queue.
 
-The certified runs here and in [the report](../reports/overload.md) had no rate limit on fallbacks. That was wrong: fast members
+The certified runs here and in `reports/overload.md` at c45f0dd7 had no rate limit on fallbacks. That was wrong: fast members
 leave the window open, so 2,000 reads fell back at once in `TestReadsFallBackToAQuorumUntilCertificatesReturn`. The limit stays.
 
 ## The queue itself costs time

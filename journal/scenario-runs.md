@@ -25,7 +25,7 @@ The simulated 8-hour outage, with 256 peers, had no failed lookup and 39% unsave
 
 ## After the rebuilt core
 
-[The report](../reports/scenarios/README.md) has one run of each scenario. These are the others, all with seed 1, quorum reads and no wrong answer.
+`reports/scenarios/README.md` at c45f0dd7 has one run of each scenario. These are the others, all with seed 1, quorum reads and no wrong answer.
 
 | Scenario | Commit | Setup | Result |
 |---|---|---|---|

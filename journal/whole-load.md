@@ -16,7 +16,7 @@ go build -overlay internal/testnet/simulate/testdata/overlay.json -o fast-testne
 ./fast-testnet scale scenarios/reference.toml --rate 10 --seed 1   # 9 CPU minutes and 9.6 GB; 1.6 GB with --logins 0
 ```
 
-The overlay skips X25519. With two groups, the output was the same byte for byte without it, in 2.5 times the time. [The reports](../reports/scale) have each message type.
+The overlay skips X25519. With two groups, the output was the same byte for byte without it, in 2.5 times the time. The reports in `reports/scale` at c45f0dd7 have each message type.
 
 | Seed | Lookups | Latency | Datagrams | kB | Busiest member, kB/s: median group; worst | 500 first lookups | 30 logins; their lookups |
 |--:|--:|--:|--:|--:|--:|--:|--:|
