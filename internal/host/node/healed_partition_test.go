@@ -39,8 +39,15 @@ func TestRequestFromAHealedPartitionGetsNoOrder(t *testing.T) {
 	require.Zero(t, n.FindMaxGeneration())
 }
 
-func TestArbiterKeepsNoRequestFromTheMinuteAfterItsPartition(t *testing.T) {
+func TestArbiterOrdersOnlyForARequestThatFollowsItsPartition(t *testing.T) {
 	slowtest.Skip(t)
+	for delay, expectsOrder := range map[time.Duration]bool{0: false, 30 * time.Second: true} {
+		t.Run(delay.String(), func(t *testing.T) { require.Equal(t, expectsOrder, isOrderedAfterPartition(t, delay)) })
+	}
+}
+
+// isOrderedAfterPartition sends one request to an arbiter, delay after the end of its partition.
+func isOrderedAfterPartition(t *testing.T, delay time.Duration) bool {
 	n, configs := startDisjointGroups(t, 1)
 	n.SupervisorHost.Kill()
 	isOutside := map[netip.AddrPort]bool{}
@@ -53,11 +60,11 @@ func TestArbiterKeepsNoRequestFromTheMinuteAfterItsPartition(t *testing.T) {
 			n.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
-	n.RunFor(healAt + 50*time.Second - n.Now())
+	n.RunFor(healAt + delay - n.Now())
 	request := n.SignRequest(configs[0], cluster.BuildRecovery(configs[0]))
 	for slot := range configs[1].Members {
 		n.Client.Transport.Send(configs[1].Contact(slot), request)
 	}
 	n.RunFor(2 * time.Minute)
-	require.False(t, n.HasMembership(func(status group.Status) bool { return status.Config.Order != nil }))
+	return n.HasMembership(func(status group.Status) bool { return status.Config.Order != nil })
 }

@@ -120,9 +120,13 @@ func (m *membership) followsSlowHandoff() bool {
 // followsPartition reports whether a partition has just ended, and the group can wait until its reports are withdrawn.
 // The epochs of all groups would otherwise add to the load of that time.
 func (m *membership) followsPartition() bool {
-	areSuspectsReturning := m.stallDetector.WasPartitionedWithin(m.env.Now(), overload.ExtendTimeout(m.transport, 2*m.timing.Probe, overload.Fallback))
-	hasSlack := !m.getReports().HasManySuspects() || m.haveFailedMembersReturned() || areSuspectsReturning
+	hasSlack := !m.getReports().HasManySuspects() || m.haveFailedMembersReturned() || m.areSuspectsReturning()
 	return m.isSettling() && !m.stallDetector.IsIsolated() && hasSlack && !m.config.IsListExhausted()
+}
+
+// areSuspectsReturning reports whether a partition lasts, or has ended so recently that not all members have noticed.
+func (m *membership) areSuspectsReturning() bool {
+	return m.stallDetector.WasPartitionedWithin(m.env.Now(), overload.ExtendTimeout(m.transport, 2*m.timing.Probe, overload.Fallback))
 }
 
 // haveFailedMembersReturned reports whether over a quarter of the members that the reports would evict answer.

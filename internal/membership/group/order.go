@@ -15,7 +15,7 @@ func (m *membership) newArbiter() *recovery.Arbiter {
 	return recovery.NewArbiter(recovery.ArbiterOptions{
 		Env: m.env, Transport: m.transport, Network: m.network, Router: m.router, Config: m.config, Slot: m.slot,
 		RequestLifetime: m.timing.Stall, SampleInterval: m.timing.Tick,
-		IsPartitioned: func() bool { return m.stallDetector.IsIsolated() || m.stallDetector.WasPartitioned(m.env.Now()) },
+		IsPartitioned: func() bool { return m.stallDetector.IsIsolated() || m.areSuspectsReturning() },
 		OnChange:      func() { m.scheduleTick(m.timing.Debounce / 5) },
 	})
 }
@@ -48,5 +48,5 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 // allowsOrder reports whether the member may vote for the result of deriveOrder.
 func (m *membership) allowsOrder(isStrict bool) bool {
 	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
-	return m.arbiter.AllowsOrder(isStrict, m.stallDetector.WasPartitioned(m.env.Now()))
+	return m.arbiter.AllowsOrder(isStrict, m.areSuspectsReturning())
 }
