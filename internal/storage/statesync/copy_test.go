@@ -2,12 +2,14 @@ package statesync_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
@@ -39,6 +41,21 @@ func TestCopySendsEachRecordOnceAroundSilentMembers(t *testing.T) {
 	t.Logf("%.3f bytes sent for each byte stored, in %s", float64(sentBytes)/float64(storedBytes), duration)
 	require.Equal(t, len(records), countSuppliedRecords(sources))
 	require.Less(t, sentBytes, storedBytes*125/100)
+}
+
+// The last part of a copy has a single request at a time.
+func TestSilentMembersLengthenNoTimeoutOfTheLastPart(t *testing.T) {
+	slowtest.Skip(t)
+	const silentCount, timeout = groupSize / 3, 2 * time.Second
+	records := slices.DeleteFunc(syncgroup.SignRecords(t, 16000, 1, 10), func(r *record.Record) bool { return r.Key()[0] >= 16 })
+	for seed := range uint64(4) {
+		g := syncgroup.New(t, seed+1)
+		sources, learner := g.AddPeers(groupSize, records...), g.AddPeer()
+		sources[0].Env.After(time.Second, func() { syncgroup.SilencePeers(sources[:silentCount]) })
+		duration := runCopy(g, learner, sources)
+		learner.RequireHolds(records...)
+		require.Less(t, duration, silentCount*timeout, "seed %d", seed+1)
+	}
 }
 
 func TestCopyStoresOnlyWhatTwoMembersHold(t *testing.T) {

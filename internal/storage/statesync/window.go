@@ -56,6 +56,8 @@ func (w *window) call(s *Service, to ring.Contact, m message.Message, options rp
 	cancel := s.Transport.Call(to, m, options, func(reply message.Message, err error) {
 		release()
 		switch duration := s.Env.Now() - sentAt; {
+		case err != nil && w.runningCount == 0 && s.Transport.GetLink(to.ID).LastReceived <= sentAt:
+			// The silence of one member says nothing about the link.
 		case err != nil && w.replyCount == replyCount:
 			w.resize(-1)
 			w.level = max(w.level, level+1)
