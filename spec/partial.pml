@@ -2,7 +2,7 @@
  * Partial votes in a recovered configuration of seven, with two colluders and a quorum of five. The
  * colluders cast any vote and call it complete, so three honest voters decide. A predecessor has saved
  * one record, which a member gets with its takeover, and a client writes another. Members take over, restart
- * and freeze at any time. A restart may restore an empty data directory.
+ * and freeze at any time. A frozen member still votes on reads. A restart may restore an empty data directory.
  *
  * ORDINARY_HANDOFF is an active successor of an agreement. Joint acknowledgements in its predecessor may have
  * saved the new record, so that takes no complete vote, and a member may still be pruning for the checkpoint.
@@ -30,19 +30,20 @@
 byte complete, holders, acknowledged, complete_acknowledged, restored, frozen, snapshot_holders;
 
 #ifdef WEAK_RESTORED_MEMBER_VOTES
-#define voters (HONEST & ~frozen)
+#define readers HONEST
 #else
-#define voters (HONEST & ~frozen & ~restored)
+#define readers (HONEST & ~restored)
 #endif
+#define voters (readers & ~frozen)
 #ifdef WEAK_VOTE_AFTER_FREEZE
 #define writers (voters | frozen & ~complete)
 #else
 #define writers voters
 #endif
 #ifdef WEAK_ANY_COMPLETE_VOTE_COUNTS
-#define can_decide(set) is_decisive(voters & (set), voters & complete)
+#define can_decide(set) is_decisive(readers & (set), readers & complete)
 #else
-#define can_decide(set) is_decisive(voters & (set), voters & (set) & complete)
+#define can_decide(set) is_decisive(readers & (set), readers & (set) & complete)
 #endif
 #ifdef ORDINARY_HANDOFF
 #define is_saved (count_votes(acknowledged) >= QUORUM)
@@ -52,12 +53,12 @@ byte complete, holders, acknowledged, complete_acknowledged, restored, frozen, s
 
 active [5] proctype run_member() {
 end:	do
-	:: d_step { has(voters); add(complete) }
+	:: d_step { has(readers); add(complete) }
 	:: d_step { has(writers); add(holders); add(acknowledged); complete_acknowledged = complete_acknowledged | (complete & (1 << _pid)) }
-	:: d_step { has(voters); add(restored); remove(holders); remove(complete) }
+	:: d_step { has(readers); add(restored); remove(holders); remove(complete) }
 	:: d_step { has(voters & ~restored); add(frozen); snapshot_holders = snapshot_holders | (holders & (1 << _pid)) }
 #ifdef WEAK_PARTIAL_VOTER_DISCARDS
-	:: d_step { has(voters & ~complete); remove(holders) }
+	:: d_step { has(readers & ~complete); remove(holders) }
 #endif
 	/* Members without the old record vote for its absence, and acknowledge another record with its sequence. */
 	:: assert(!can_decide(~complete))

@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/group"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -141,6 +142,34 @@ func TestLateMemberOfAnOrdinaryHandoffVotesPartially(t *testing.T) {
 	n.RequireAllSaved()
 	require.True(t, slices.ContainsFunc(spares, (*testPeer).VotesPartially))
 	n.WaitUntilHealthy(5 * time.Minute)
+	n.RequireAllSaved()
+}
+
+// The newcomers of one epoch are still copying when the next is decided, and its handoff takes long.
+func TestFrozenNewcomersKeepTheirPartialVotes(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes, cluster.DisableRotation)
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members, spares := n.ListMembers(config), n.ListSparePeers(config)
+	n.StoreRecords(members, 300, 100)
+	n.RunFor(time.Minute)
+	n.delayCopies(spares, 10*time.Minute)
+	cluster.CrashPeers(members[:3])
+	n.RunFor(3 * time.Minute)
+	n.WriteAll()
+	newcomers := slices.DeleteFunc(slices.Clone(spares), func(peer *testPeer) bool { return !peer.VotesPartially() })
+	require.Len(t, newcomers, 3)
+
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool { return cluster.CarriesCheckpointVote(m) }
+	cluster.CrashPeers(members[3:4])
+	n.WaitUntil(3*time.Minute, func() bool { return n.HasMembership(func(s group.Status) bool { return s.State == "frozen" }) })
+	n.RunFor(2 * time.Second)
+	// Ten complete members remain, and the quorum is 11.
+	cluster.CrashPeers(members[4:6])
+	require.Less(t, n.measureRead(n.Client, 10*time.Minute), promisedLatency)
+	n.IsWithheld = nil
+	n.delayCopies(spares, 0)
+	n.WaitUntilHealthy(15 * time.Minute)
 	n.RequireAllSaved()
 }
 

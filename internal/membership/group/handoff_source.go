@@ -36,8 +36,8 @@ func (g *Manager) GetSourceState(request *rpc.Request, scope statesync.Scope, pr
 	if m == nil || !m.config.Prefix.Covers(prefix) {
 		return statesync.SourceRefused
 	}
-	// A member that catches up is ready, so it needs only the acknowledgements of a quorum.
-	if successor == (message.Tag{}) && m.getCoverage() == lifecycle.ReadPartial {
+	// A member that catches up is ready, so it needs only the acknowledgements of a quorum. It must first learn of a freeze.
+	if successor == (message.Tag{}) && len(m.successors) == 0 && m.getCoverage() == lifecycle.ReadPartial {
 		return statesync.SourceRunning
 	}
 	if isTakeover(scope) {

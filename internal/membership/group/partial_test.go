@@ -14,7 +14,7 @@ func TestConditionsOfPartialVotes(t *testing.T) {
 		"ordinary handoff": func(m *membership) { m.config.Origin, m.config.Predecessors = ring.OriginChange, make([]ring.Hash, 1) },
 		"active merge":     func(m *membership) { m.config.Origin, m.activation = ring.OriginMerge, make([]*ring.Certificate, 1) },
 		"unproven order":   func(m *membership) { m.proof = nil },
-		"frozen":           func(m *membership) { m.state.Add(lifecycle.Frozen) },
+		"retired":          func(m *membership) { m.state.Add(lifecycle.Frozen | lifecycle.Retired) },
 		"promised":         func(m *membership) { m.state.Add(lifecycle.Promised) },
 		"restarted":        func(m *membership) { m.state = 0 },
 	} {

@@ -33,7 +33,7 @@ func TestVotePermission(t *testing.T) {
 		"fenced newcomer": {Joined, Conditions{AllowsPartialVotes: true, IsFenced: true},
 			Permission{Read: ReadPartial}},
 		"frozen newcomer": {Joined | Frozen, Conditions{AllowsPartialVotes: true, IsContinuing: true},
-			none},
+			Permission{Read: ReadPartial}},
 		"promised newcomer":             {Joined | Promised, partial, none},
 		"restarted newcomer":            {0, partial, none},
 		"restarted late newcomer":       {Activated, partial, Permission{Write: WriteStoreOnly}},
@@ -84,7 +84,8 @@ func TestNoCombinationBreaksAnInvariant(t *testing.T) {
 			"an acknowledgement needs a vote on reads":  p.Write >= WriteJoint && p.Read == ReadNone,
 			"a disk that may be old gives no vote": !s.Has(Joined|CaughtUp) &&
 				(p.Read != ReadNone || p.Write > WriteStoreOnly),
-			"a full vote needs a catch-up": p.Read == ReadFull && !s.Has(CaughtUp),
+			"a joint acknowledgement needs a catch-up": p.Write == WriteJoint && !s.Has(CaughtUp),
+			"a full vote needs a catch-up":             p.Read == ReadFull && !s.Has(CaughtUp),
 			"no write while a predecessor can save one": !s.Has(Activated|Frozen) && !c.AllowsPartialVotes &&
 				p.Write != WriteNone,
 		} {

@@ -74,7 +74,7 @@ func (s State) GetCoverage(allowsPartialVotes bool) Read {
 	switch stage := s.GetStage(); {
 	case stage <= StageFrozen && s.Has(CaughtUp):
 		return ReadFull
-	case stage == StageCatchingUp && s.Has(Joined) && allowsPartialVotes:
+	case s.Has(Joined) && allowsPartialVotes && stage <= StageFrozen:
 		return ReadPartial
 	default:
 		return ReadNone
@@ -90,7 +90,7 @@ func (s State) getWrite(c Conditions, read Read) Write {
 		return WriteNone
 	case stage == StageActive || stage < StageActive && c.AllowsPartialVotes:
 		return WriteOrdinary
-	case stage == StageFrozen && c.IsContinuing:
+	case stage == StageFrozen && read == ReadFull && c.IsContinuing:
 		return WriteJoint
 	default:
 		return WriteNone

@@ -46,7 +46,7 @@ const (
 	StageReady
 	// StageActive also acknowledges writes and votes on a successor.
 	StageActive
-	// StageFrozen answers reads once it has caught up.
+	// StageFrozen votes on reads as before the freeze.
 	StageFrozen
 	// StagePromised is only a source for its recovery.
 	StagePromised
