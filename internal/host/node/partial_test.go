@@ -201,3 +201,31 @@ func TestNewcomersCopyInTheBackgroundOnlyWhileTheirGroupHasSlack(t *testing.T) {
 		})
 	}
 }
+
+func TestNewcomerLeavesTheBackgroundOnceTheNextEpochIsPending(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes, cluster.DisableRotation)
+	config := n.WaitUntilHealthy(time.Second)[0]
+	members, spares := n.ListMembers(config), n.ListSparePeers(config)
+	n.StoreRecords(members, 3000, 100)
+	n.RunFor(time.Minute)
+	var urgentRequestCount int
+	n.GetCallDelay = func(peer *testPeer, m message.Message) time.Duration {
+		request, isFetch := m.(*message.RecordBatchRequest)
+		if !isFetch || !request.Bulk || !slices.Contains(spares, peer) {
+			return 0
+		}
+		if !request.IsBackground {
+			urgentRequestCount++
+		}
+		return 20 * time.Second
+	}
+	cluster.CrashPeers(members[:1])
+	n.WaitUntil(3*time.Minute, func() bool { return slices.ContainsFunc(spares, (*testPeer).VotesPartially) })
+	n.RunFor(30 * time.Second)
+	require.Zero(t, urgentRequestCount)
+
+	cluster.CrashPeers(members[1:2])
+	n.WaitUntil(3*time.Minute, func() bool { return urgentRequestCount > 0 })
+	require.False(t, n.HasMembership(func(s group.Status) bool { return s.Config.Epoch > config.Epoch+1 }), "the next epoch is not decided yet")
+}

@@ -16,10 +16,12 @@ func (t relayingTransport) IsUrgent() bool {
 }
 
 // mayCopyInBackground reports whether the group can do without the member's copy for now: the member is one of a few
-// newcomers of an ordinary change, which give partial votes, and the others have kept half of the slack.
+// newcomers of an ordinary change, which give partial votes, the others have kept half of the slack, and no further epoch
+// is pending. That needs a quorum of complete members.
 func (m *membership) mayCopyInBackground() bool {
 	newcomers := m.listNewMembers()
 	missing := newcomers | m.getReports().ListVacant() | m.detector.ListUnresponsive(m.config)
 	isHandoffLate := !m.isActive() && m.env.Now()-m.createdAt > m.timing.Stall
-	return m.config.Origin == ring.OriginChange && newcomers.Has(m.slot) && !isHandoffLate && !m.stalled && missing.Count() <= (m.config.FaultLimit()+1)/2
+	isNeeded := isHandoffLate || m.stalled || m.pendingSince != 0
+	return m.config.Origin == ring.OriginChange && newcomers.Has(m.slot) && !isNeeded && missing.Count() <= (m.config.FaultLimit()+1)/2
 }

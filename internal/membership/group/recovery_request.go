@@ -122,7 +122,7 @@ func (m *membership) signRecoveryPlan() {
 	if m.stall != nil && m.stall.Subject == hash {
 		return
 	}
-	m.log("stall reported", "successor", plan.Config.Ref)
+	m.log("stall reported", "successor", plan.Config.Ref, "vacant_count", m.getReports().ListVacant().Count())
 	// confirmMergeRelease relies on the saved plans after a restart.
 	m.save()
 	m.store.Sync(func() {
