@@ -110,6 +110,19 @@ func TestExactComparisonFindsVersionsThatCollideInTheSketch(t *testing.T) {
 	}
 }
 
+func TestSourceThatGainsRecordsDuringAComparisonCausesNoDescent(t *testing.T) {
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 600, 1, 0)
+	source, local := g.AddPeer(records[:510]...), g.AddPeer(records[:500]...)
+	source.EditReply = func(_, reply message.Message) message.Message {
+		syncgroup.PutRecords(peers{source}, records[510:]...)
+		return reply
+	}
+	difference, err := runComparison(g, local, source, statesync.Comparison{UsesSketch: true})
+	require.NoError(t, err)
+	require.Len(t, difference.Changes, 10, "the result is the state at the first reply")
+	require.Equal(t, 2, source.RequestCount, "one sketch and one list")
+}
+
 func TestComparisonVerifiesTheRoot(t *testing.T) {
 	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 500, 1, 0)
 	source, local := g.AddPeer(records...), g.AddPeer(records[2:]...)

@@ -93,6 +93,7 @@ type Service struct {
 	published  map[message.CheckpointRoot]*publication
 	copies     map[keyspace.Prefix]*rangeCopy
 	summarizer *Summarizer
+	snapshots  []comparedSnapshot
 	// copyBudget paces the background copies.
 	copyBudget ratelimit.Bucket
 	// replyBudgets holds the bucket of replyRate for each source.

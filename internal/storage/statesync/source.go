@@ -5,12 +5,15 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/store"
@@ -28,6 +31,8 @@ const (
 	// A sketch costs as much as emptySketchCost entries besides its own.
 	emptySketchCost  = 50
 	maxSketchBudgets = 1024
+	// maxSnapshotCount suffices for a recovery with four predecessors.
+	maxSnapshotCount = 4 * ring.MaxGroupSize
 )
 
 // sketchRate counts the entries that one source can have hashed into new sketches, instead of bytes.
@@ -61,11 +66,39 @@ func (s *Service) selectIndex(request *rpc.Request, m *message.SummaryRequest) (
 		}
 		return nil, SourceRefused
 	}
-	published := s.published[message.CheckpointRoot{Scope: m.Scope}]
-	if published == nil {
-		published = &publication{index: s.Store.Snapshot()}
+	sourceState := s.GetSourceState(request, m.Scope, m.Prefix)
+	if published := s.published[message.CheckpointRoot{Scope: m.Scope}]; published != nil {
+		return published, sourceState
 	}
-	return published, s.GetSourceState(request, m.Scope, m.Prefix)
+	snapshot := s.selectSnapshot(request.From, m, sourceState)
+	// If the first reply was lost, the requester has not seen the state of that time.
+	return &publication{index: snapshot.index}, min(snapshot.sourceState, sourceState)
+}
+
+// comparedSnapshot is the state of the store at the first request of one comparison.
+type comparedSnapshot struct {
+	requester   identity.ID
+	salt        [8]byte
+	index       store.Index
+	sourceState uint8
+	takenAt     time.Duration
+}
+
+// selectSnapshot returns the same state for all requests of a recent comparison that starts with a sketch. If the store
+// changed between them, the result would not match the digest, and the requester would need a descent as well.
+func (s *Service) selectSnapshot(requester identity.ID, m *message.SummaryRequest, sourceState uint8) comparedSnapshot {
+	now := s.Env.Now()
+	s.snapshots = slices.DeleteFunc(s.snapshots, func(snapshot comparedSnapshot) bool { return now-snapshot.takenAt > maxTimeout })
+	for _, snapshot := range s.snapshots {
+		if snapshot.requester == requester && snapshot.salt == m.Salt {
+			return snapshot
+		}
+	}
+	snapshot := comparedSnapshot{requester, m.Salt, s.Store.Snapshot(), sourceState, now}
+	if m.SymbolStart == 0 && m.SymbolEnd > 0 && len(s.snapshots) < maxSnapshotCount {
+		s.snapshots = append(s.snapshots, snapshot)
+	}
+	return snapshot
 }
 
 // GetSourceState is Host.GetSourceState, except that a corrupt store refuses.

@@ -2,10 +2,12 @@ package statesync_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
 	"pollen.example/pollen/internal/testnet/syncgroup"
 )
@@ -25,4 +27,24 @@ func TestComparisonReportsTheLowestStateOfItsSource(t *testing.T) {
 		require.Greater(t, replyCount, 1)
 		require.EqualValues(t, statesync.SourceRestarted, difference.SourceState)
 	}
+}
+
+// The first reply was lost, and the source has acknowledged a write and frozen before the request is repeated.
+func TestSnapshotKeepsTheStateOfItsSource(t *testing.T) {
+	g := syncgroup.New(t, 1)
+	source, local := g.AddPeer(), g.AddPeer()
+	requestState := func() (sourceState uint8) {
+		request := &message.SummaryRequest{SymbolEnd: 1}
+		rpc.Call(local.Transport, source.Contact, request, rpc.CallOptions{}, func(summary *message.Summary, err error) {
+			require.NoError(t, err)
+			sourceState = summary.SourceState
+		})
+		g.RunFor(time.Second)
+		return sourceState
+	}
+	source.SourceState = statesync.SourceRefused
+	requestState()
+	syncgroup.PutRecords(peers{source}, syncgroup.SignRecords(t, 1, 1, 0)...)
+	source.SourceState = statesync.SourceRunning
+	require.EqualValues(t, statesync.SourceRefused, requestState())
 }
