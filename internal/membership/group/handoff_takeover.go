@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"sync"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/ring"
@@ -56,25 +57,36 @@ func (m *membership) buildCatchUpScope() statesync.Scope {
 	return statesync.Scope{Source: m.tag}
 }
 
-// startTakeover obtains the state of every predecessor.
+// startTakeover obtains the state of every predecessor. Those of a recovery that have one range also have nearly the same
+// members and records, so each merge starts when the one before has its threshold of sources.
 func (m *membership) startTakeover() {
 	var cancels []env.Cancel
 	remainingCount := len(m.predecessors)
-	for _, predecessor := range m.predecessors {
-		cancels = append(cancels, m.takeOverFrom(predecessor, func() {
+	var start func(pending []*view)
+	start = func(pending []*view) {
+		if len(pending) == 0 {
+			return
+		}
+		startNext := sync.OnceFunc(func() { start(pending[1:]) })
+		cancel := m.takeOverFrom(pending[0], startNext, func() {
 			remainingCount--
 			if remainingCount == 0 {
 				m.finishTakeover()
 				m.manager.advance()
 			}
-		}))
+		})
+		cancels = append(cancels, cancel)
+		if len(pending) > 1 && pending[0].config.Prefix != pending[1].config.Prefix {
+			startNext()
+		}
 	}
+	start(m.predecessors)
 	m.cancelTakeover = func() { cancelAll(cancels) }
 }
 
 // takeOverFrom stores a checkpoint of predecessor. A recovery has no quorum that could sign one, so
-// it merges the state of the members that have promised.
-func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
+// it merges the state of the members that have promised, and calls onThreshold whenever it has merged enough of them.
+func (m *membership) takeOverFrom(predecessor *view, onThreshold, onDone func()) env.Cancel {
 	buildScope := func() statesync.Scope { return statesync.Scope{Source: predecessor.tag, Successor: m.tag} }
 	if m.config.Origin != ring.OriginRecovery {
 		return m.startAfterCopy(predecessor.config.Prefix, predecessor.config, buildScope, func() env.Cancel {
@@ -89,7 +101,12 @@ func (m *membership) takeOverFrom(predecessor *view, onDone func()) env.Cancel {
 	var compared ring.Slots
 	merge := statesync.Merge{
 		Sources: predecessor.config, BuildScope: buildScope, Prefix: m.config.Prefix,
-		Threshold: threshold, SpareCount: max(0, expected.Count()-threshold), IsUnlimited: true,
+		Threshold: threshold, SpareCount: max(0, expected.Count()-threshold), IsUnlimited: true, IsSimultaneous: true,
+		OnMerged: func(merged ring.Slots) {
+			if merged.Count() >= threshold {
+				onThreshold()
+			}
+		},
 		OnCompared: func(slot int, _ statesync.Difference) {
 			if !compared.Has(slot) {
 				compared = compared.With(slot)

@@ -31,6 +31,8 @@ const (
 	maxFetchCount = 2 * message.MaxKeyCount
 	// maxCheckedCount is the number of a source's missing entries among which it selects them.
 	maxCheckedCount = 8 * maxFetchCount
+	// maxDuplicateCount limits the records that a simultaneous merge requests again while their first request is pending.
+	maxDuplicateCount = 2 * maxFetchCount
 	// durationPerRecord is the time to send a usual record with half of the default upload limit.
 	durationPerRecord = 20 * time.Millisecond
 )
@@ -48,6 +50,8 @@ type Merge struct {
 	Grace                 time.Duration
 	// IsUnlimited disables the allowance, for a merge in which every source that answers matters.
 	IsUnlimited bool
+	// IsSimultaneous says that all sources merge each other. Every one is then late, and hedges would multiply their load.
+	IsSimultaneous bool
 	// RefutesKeys applies the rule that ends the merge to each key: a key is not fetched if Threshold +
 	// SpareCount running sources hold nothing newer than the store. That is a quorum read of the key.
 	RefutesKeys bool
@@ -102,7 +106,10 @@ type merge struct {
 	refuters ring.Slots
 	holders  map[keyspace.Key]ring.Slots
 	// A key is requested only while its entry in requestCounts is not positive.
-	requestCounts                          map[keyspace.Key]int
+	requestCounts map[keyspace.Key]int
+	// pendingCounts includes the overdue requests. duplicateCount is their sum, without the first request for each key.
+	pendingCounts                          map[keyspace.Key]int
+	duplicateCount                         int
 	cancelGraceTimer, cancelAllowanceTimer env.Cancel
 }
 
@@ -112,6 +119,7 @@ func (s *Service) Merge(options Merge, onDone func()) env.Cancel {
 	j := &merge{
 		Merge: options, service: s, onDone: onDone, startedAt: s.Env.Now() - options.Age,
 		sources: make([]mergeSource, options.Sources.Size()), requestCounts: map[keyspace.Key]int{}, holders: map[keyspace.Key]ring.Slots{},
+		pendingCounts: map[keyspace.Key]int{},
 	}
 	for slot := range (options.Sources.AllSlots() &^ options.Excluded).All() {
 		j.compareSource(slot)
@@ -274,9 +282,13 @@ func (j *merge) fetchSource(slot int) {
 	source := &j.sources[slot]
 	var entries []Entry
 	for _, entry := range source.missing[:min(len(source.missing), maxCheckedCount)] {
-		if len(entries) < maxFetchCount && j.requestCounts[entry.Key] <= 0 && !j.mayBeRefutedSoon(entry.Key) {
+		duplicateCount := min(j.pendingCounts[entry.Key], 1)
+		isLimited := j.IsSimultaneous && duplicateCount > 0 && j.duplicateCount >= maxDuplicateCount
+		if len(entries) < maxFetchCount && j.requestCounts[entry.Key] <= 0 && !isLimited && !j.mayBeRefutedSoon(entry.Key) {
 			entries = append(entries, entry)
 			j.requestCounts[entry.Key]++
+			j.pendingCounts[entry.Key]++
+			j.duplicateCount += duplicateCount
 		}
 	}
 	if len(entries) == 0 {
@@ -290,7 +302,7 @@ func (j *merge) fetchSource(slot int) {
 		entries = nil
 		j.advance()
 	}
-	s := j.service
+	s, requested := j.service, entries
 	hedgeDelay := min(s.Transport.GetLink(j.Sources.Members[slot].ID).RTT, allowanceDelay)*5/4 + time.Duration(1+len(entries))*durationPerRecord
 	// Several other sources take the place of a slow one, so that colluders cannot withhold a record in
 	// turn. The fewer the records, the more sources are worth asking.
@@ -298,6 +310,10 @@ func (j *merge) fetchSource(slot int) {
 	cancelFetch := s.fetchFrom(entries, j.Sources, slot, source.timeoutCount, func(err error) {
 		cancelHedge()
 		j.fetching = j.fetching.Without(slot)
+		for _, entry := range requested {
+			j.pendingCounts[entry.Key]--
+			j.duplicateCount -= min(j.pendingCounts[entry.Key], 1)
+		}
 		if err != nil {
 			j.retrySource(slot, err)
 		}

@@ -159,6 +159,28 @@ func TestStallingSourcesHardlyDelayAMerge(t *testing.T) {
 	}
 }
 
+// The 54 survivors of a recovery merge each other. Each of 400 writes has reached a minority of them.
+func TestSimultaneousMergesFetchFewDuplicates(t *testing.T) {
+	slowtest.Skip(t)
+	const survivorCount = 54
+	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 400, 1, 1000)
+	sources := g.AddPeers(groupSize)
+	syncgroup.SilencePeers(sources[survivorCount:])
+	for _, r := range records {
+		for _, index := range g.Random().Perm(survivorCount)[:1+g.Random().IntN(1+g.Random().IntN(quorum-1))] {
+			syncgroup.PutRecords(sources[index:index+1], r)
+		}
+	}
+	merge, doneCount := describeMerge(sources), 0
+	merge.Threshold, merge.SpareCount, merge.IsUnlimited, merge.IsSimultaneous = 33, survivorCount-33, true, true
+	for _, survivor := range sources[:survivorCount] {
+		survivor.Merge(merge, func() { doneCount++ })
+	}
+	duration := g.WaitUntil(func() bool { return doneCount == survivorCount })
+	require.Less(t, duration, 20*time.Second)
+	require.Less(t, countSuppliedRecords(sources), 3*survivorCount*len(records))
+}
+
 func countSuppliedRecords(sources peers) (suppliedCount int) {
 	for _, source := range sources {
 		suppliedCount += source.SuppliedCount
