@@ -41,6 +41,20 @@ func TestSlowHandoffThatAdvancesIsNotRecovered(t *testing.T) {
 	require.Greater(t, n.Now()-frozenAt, 45*time.Second, "the handoff was faster than the stall timeout")
 }
 
+// On a saturated machine, the checkpoint of stores that differ takes that long without any transfer of records.
+func TestSlowCheckpointWithHalfOfTheSlackVacantIsNotRecovered(t *testing.T) {
+	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes)
+	n.RunFor(time.Minute)
+	members := n.ListMembers(n.WaitUntilHealthy(time.Second)[0])
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool { return cluster.CarriesCheckpointVote(m) }
+	n.StopPeers(members[:3])
+	require.True(t, n.RunUntil(time.Minute, func() bool { return members[6].Groups.Statuses()[0].Frozen }))
+	n.RunFor(15 * time.Second)
+	n.IsWithheld = nil
+	n.WaitUntilHealthy(time.Minute)
+	require.Zero(t, n.FindMaxGeneration())
+}
+
 func TestFalseProgressDoesNotDelayARecovery(t *testing.T) {
 	n := startNetwork(t, 32, 16, 0, cluster.DisableResizes)
 	n.RunFor(time.Minute)

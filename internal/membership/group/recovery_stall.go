@@ -22,7 +22,7 @@ func (m *membership) detectStall() bool {
 	m.stallDetector.Observe(m.env.Now(), reports.Suspects.Count(), vacantCount)
 	wait := recovery.Wait{
 		HandoffStartedAt: max(m.frozenAt, m.orderedAt, m.createdAt),
-		IsDepleted:       2*vacantCount > m.config.FaultLimit() && m.isBusy(), LacksSources: m.lacksSources(), SyncDelay: m.getSyncDelay(),
+		LacksSources:     m.lacksSources(), SyncDelay: m.getSyncDelay(),
 		IsQuorumLossConfirmed: func() bool { return m.hasConfirmedQuorumLoss() && (m.stalled || m.haveCandidatesAnswered()) },
 		ExtendTimeout: func(timeout time.Duration) time.Duration {
 			return overload.ExtendTimeout(m.transport, timeout, overload.Fallback)

@@ -43,8 +43,6 @@ type Wait struct {
 	// Unready holds the proven successors that lack a ready quorum. Their handoff runs since HandoffStartedAt.
 	Unready          []*ring.Config
 	HandoffStartedAt time.Duration
-	// IsDepleted is set while half of the slack is vacant. Colluders may then be part of every quorum, and reads may be failing.
-	IsDepleted bool
 	// LacksSources is set if the member, which holds the range, is not yet ready in its successor. That takes a few round
 	// trips if a quorum serves as sources.
 	LacksSources bool
@@ -63,6 +61,8 @@ type StallDetector struct {
 	config *ring.Config
 	slot   int
 	timing *timing.Intervals
+	// vacantCount is that of the latest Observe.
+	vacantCount int
 	// isolatedAt is when the member began to suspect more than FaultLimit others, and quorumLostAt when the reports began
 	// to show that many vacancies. Both are zero otherwise.
 	isolatedAt, quorumLostAt time.Duration
@@ -81,6 +81,7 @@ func NewStallDetector(config *ring.Config, slot int, intervals *timing.Intervals
 
 // Observe records the numbers of the member's suspects and of the vacant slots. It precedes each call of IsStalled.
 func (d *StallDetector) Observe(now time.Duration, suspectCount, vacantCount int) {
+	d.vacantCount = vacantCount
 	timing.TrackCondition(&d.quorumLostAt, now, vacantCount > d.config.FaultLimit())
 	timing.TrackCondition(&d.isolatedAt, now, suspectCount > d.config.FaultLimit())
 	if d.GetIsolationAge(now) > d.timing.Heartbeat {
@@ -157,7 +158,7 @@ func (d *StallDetector) IsStalled(now time.Duration, w Wait) bool {
 func (d *StallDetector) selectTimeout(w Wait) (since, timeout time.Duration) {
 	stall, shortStall := d.timing.Stall, max(d.timing.Stall/4, 4*timing.RoundTimeout)
 	switch {
-	case w.Phase == PhasePromises, w.Phase == PhaseAgreement && w.IsDepleted:
+	case w.Phase == PhasePromises:
 		return w.StartedAt, shortStall
 	case w.Phase == PhaseTakeover:
 		// Each further plan adds a predecessor, and their number is limited.
@@ -165,12 +166,20 @@ func (d *StallDetector) selectTimeout(w Wait) (since, timeout time.Duration) {
 	case w.Phase == PhaseMerge:
 		// The lower half gets time to merge, or to request a recovery of both halves, even without a quorum here.
 		return w.StartedAt, stall * 5 / 4
-	case w.Phase == PhaseHandoff && w.IsDepleted && w.LacksSources:
-		return max(w.StartedAt, d.progressedAt), max(d.timing.Tick, timing.CallTimeout)
+	case w.Phase == PhaseHandoff && w.LacksSources && 2*d.vacantCount > d.config.FaultLimit():
+		return max(w.StartedAt, d.progressedAt), d.scaleStallTimeout(max(d.timing.Tick, timing.CallTimeout))
 	case w.Phase == PhaseHandoff:
 		// The timeout runs from the last announcements of progress, not from their expiry.
 		return max(w.StartedAt, d.progressedAt-d.getProgressLifetime()), stall
 	default:
-		return w.StartedAt, stall
+		return w.StartedAt, d.scaleStallTimeout(shortStall)
 	}
+}
+
+// scaleStallTimeout falls from timing.Stall to minTimeout as the second half of the slack becomes vacant. Ever fewer colluders
+// are then part of every quorum, and can make reads fail. But a recovery stops the reads of a group that is merely slow.
+func (d *StallDetector) scaleStallTimeout(minTimeout time.Duration) time.Duration {
+	faultLimit := max(d.config.FaultLimit(), 1)
+	excessCount := min(max(2*d.vacantCount-faultLimit, 0), faultLimit)
+	return d.timing.Stall - (d.timing.Stall-minTimeout)*time.Duration(excessCount)/time.Duration(faultLimit)
 }
