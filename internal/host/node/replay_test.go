@@ -195,7 +195,7 @@ func (r *recorder) exerciseDivergentHandoff() {
 	config, recordSent := r.WaitUntilHealthy(time.Minute)[0], r.IsWithheld
 	r.IsWithheld = func(peer *testPeer, m message.Message) bool {
 		if update, _ := m.(*message.Update); update != nil && len(update.Statements) == 1 && update.Statements[0].Kind == ring.ClaimPrevote {
-			for index := range 300 {
+			for index := range 1200 {
 				unsaved, err := record.Sign(record.Record{Name: fmt.Sprint(peer.Index, "/", index), Sequence: 1}, r.Parameters.ID, cluster.OwnerKey)
 				require.NoError(r.T, err)
 				_, err = r.stores[peer].Put(unsaved)
