@@ -191,6 +191,7 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [A restored memory snapshot could repeat nonces (K30)](snapshot-repeats-nonces.md)
 - [Known peers were unreachable after a new default route (U35)](source-address-after-route-change.md)
 - [Restored spares refused to join the recovery of a restored minority](spares-of-a-restored-minority.md)
+- [The loser of two conditional writes got 503](stalled-conditional-write.md)
 - [Frequent puts starved a condition that always holds](starved-conditional-write.md)
 - [Colluders selected a successor in an even partition (U5)](steered-candidates.md)
 - [The stolen-key procedure left ranges unavailable (U15)](stolen-key-lost-ranges.md)
