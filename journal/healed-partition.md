@@ -34,4 +34,4 @@ Each cell is one run of a metastable system, and the last two rows of seed 2 sho
 The paths were removed again. The copy made a watcher that is cut off send more than a connected one, and with the rarer relays a reset missed one member for over a second on 1 of 20 seeds, against none.
 We did not find the cause of that. The product is therefore the row "Scores and leader".
 
-**Open.** Most lookups of the first 15 s after the heal take over 2 s. During the partition, each round still asks all silent members. No real process has run these changes in a partition.
+**Later.** [Further changes](partition-without-an-epoch.md) removed the rounds that asked all silent members, and the epochs after a partition.
