@@ -125,7 +125,7 @@ func (s *Server) startRead(read *servedRead, m *message.SharedRead, isPooled boo
 		}
 	}
 	// Faulty entries can make a client hedge early.
-	s.routeRead(read, m.IsLate && read.delay >= s.computeHold(isPooled, 0)+minRoundAllowance)
+	s.routeRead(read, m.IsLate && !s.expectsQueues() && read.delay >= s.computeHold(isPooled, 0)+minRoundAllowance)
 }
 
 // routeRead passes read to the most trusted candidate that has the capacity. Those of a near read begin with its entries.

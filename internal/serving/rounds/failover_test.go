@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/voteauth"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
@@ -60,6 +61,43 @@ func TestLeaderOfASaturatedGroupStays(t *testing.T) {
 	g.runReads(warmUpReadCount, time.Second)
 	require.Greater(t, leader.Endpoint.GetLoadDelay(), 60*time.Millisecond)
 	require.Zero(t, static.CountSent(g.members, "accusation"))
+}
+
+func TestAtMostThreeLeadersStepDownInAGeneralOverload(t *testing.T) {
+	g, _ := startBusyGroup(t)
+	// The other members keep the median low, like reports that lag behind the overload.
+	setUtilization(g.members[:ring.MaxMonitors], 0.9)
+	g.runReads(40, 200*time.Millisecond)
+	require.LessOrEqual(t, g.countLeaders(), 4)
+}
+
+func TestOverloadedEntriesWaitForASlowLeader(t *testing.T) {
+	g, index := startBusyGroup(t)
+	for slot, member := range g.members[:ring.MaxMonitors] {
+		if slot != index {
+			member.Utilization = 0.82
+		}
+	}
+	g.members[index].Delay = 150 * time.Millisecond
+	g.runReads(4, 300*time.Millisecond)
+	require.Equal(t, 1, g.countLeaders())
+}
+
+func TestOverloadedEntriesLeaveALeaderThatWithholdsAllResults(t *testing.T) {
+	g, index := startBusyGroup(t)
+	setUtilization(g.members, 0.82)
+	leader := g.members[index]
+	leader.Intercept = func(request *rpc.Request) bool {
+		_, isRelayed := request.Message.(*message.RelayedRead)
+		if isRelayed {
+			leader.Endpoint.Send(request.GetSender(), &message.Heartbeat{})
+		}
+		_, isRead := request.Message.(*message.SharedRead)
+		return isRelayed || isRead
+	}
+	g.runReads(80, 100*time.Millisecond)
+	latencies, _ := g.runReads(warmUpReadCount, 100*time.Millisecond)
+	require.Less(t, slices.Max(latencies), time.Second)
 }
 
 func TestRoundsAreSmallAgainSoonAfterAPartition(t *testing.T) {

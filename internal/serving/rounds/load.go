@@ -26,6 +26,8 @@ const (
 	idleUtilization, pooledUtilization, busyUtilization = 0.2, 0.3, 0.55
 	// The hold rises to message.MaxHold between these utilizations, where the alternative is a longer wait for the processors.
 	highUtilization, fullUtilization = 0.85, 1
+	// From queueingUtilization of its own processor, or a load signal of queueingDelay, an entry expects late results.
+	queueingUtilization, queueingDelay = 0.8, 60 * time.Millisecond
 	// viewMargin is the utilization by which the view of a leader may exceed that of an entry.
 	viewMargin = 0.1
 	// A leader accepts fewer reads above this utilization of its uplink.
@@ -63,6 +65,11 @@ func computeRamp(value, low, high float64) float64 { return min(max((value-low)/
 
 func (s *Server) getOwnUtilization() float64 {
 	return min(max(s.env.GetProcessorUtilization(), s.transport.GetUploadUtilization(), min(s.getDemand(), busyUtilization)), 1)
+}
+
+// expectsQueues reports whether an overload explains a late result, so that a further round would prolong it.
+func (s *Server) expectsQueues() bool {
+	return s.env.GetProcessorUtilization() > queueingUtilization || s.transport.GetLoadDelay() > queueingDelay
 }
 
 // addReports takes the UtilizationPercent of a quorum that has answered in roundTime. Faulty members are too few to move the median.

@@ -25,6 +25,8 @@ const (
 	shareLifetime = 4 * time.Second
 	// failureMemory is how long a local round without a quorum excuses the same result of a leader.
 	failureMemory = 10 * time.Second
+	// queueingScore replaces suspectScore under overload, for a leader that still sends datagrams.
+	queueingScore = 4
 )
 
 // relay is the request of an entry to a leader for one read.
@@ -225,7 +227,11 @@ func (s *Server) handleFailure(r *relay, weight float64) {
 		return
 	}
 	r.isLate = true
-	if state := s.countFailure(r, weight); r.read.result == nil && state.score >= suspectScore {
+	state, limit := s.countFailure(r, weight), float64(suspectScore)
+	if s.expectsQueues() && env.IsRecent(s.transport.GetLink(r.leader).LastReceived, s.env.Now(), roundTimeout) {
+		limit = queueingScore
+	}
+	if r.read.result == nil && state.score >= limit {
 		s.takeOverReads(r.leader)
 	}
 }

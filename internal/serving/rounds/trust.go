@@ -28,8 +28,9 @@ const (
 	// A monitor repeats a new accusation after firstRepetition, and then once in repetitionInterval.
 	firstRepetition, repetitionInterval = time.Second, 2 * time.Minute
 	// An overloaded monitor accuses itself for overloadTime. Its processor is overloaded from overloadUtilization, if that exceeds
-	// the median member's by overloadMargin. Any excess suffices from a load signal of overloadDelay, because the utilization lags.
-	overloadTime, overloadDelay         = 45 * time.Second, 60 * time.Millisecond
+	// the median member's by overloadMargin. Once maxOverloadedCount monitors have done so, the cause is a general overload.
+	// Each change of the leader would add rounds, and in the end only faulty monitors would lead.
+	overloadTime, maxOverloadedCount    = 45 * time.Second, 3
 	overloadUtilization, overloadMargin = 0.75, 0.15
 )
 
@@ -94,28 +95,25 @@ func (s *Server) findAccusation(accuser identity.ID) []identity.ID {
 
 // shouldYieldRounds reports whether the local link is congested while most monitors of config are not overloaded.
 func (s *Server) shouldYieldRounds(config *ring.Config) bool {
-	if !s.transport.IsLinkCongested() {
-		return false
-	}
-	overloadedCount := 0
+	return s.transport.IsLinkCongested() && 2*s.countOverloadedMonitors(config) <= config.Monitors().Count()
+}
+
+func (s *Server) countOverloadedMonitors(config *ring.Config) (overloadedCount int) {
 	for slot := range config.Monitors().All() {
 		if id := config.Members[slot].ID; slices.Contains(s.findAccusation(id), id) {
 			overloadedCount++
 		}
 	}
-	return 2*overloadedCount <= config.Monitors().Count()
+	return overloadedCount
 }
 
 // checkOverload makes the local peer suspect itself while its link is congested, or while it leads on an overloaded
 // processor. Each of its rounds would have that delay three times.
 func (s *Server) checkOverload(config *ring.Config, isLeading bool) {
-	utilization, limit := s.env.GetProcessorUtilization(), s.getGroupUtilization()
-	// In a saturated group half of the monitors exceed the median, and each change of the leader adds rounds.
-	if s.transport.GetLoadDelay() < overloadDelay || limit > highUtilization {
-		limit = max(limit+overloadMargin, overloadUtilization)
-	}
+	limit := max(s.getGroupUtilization()+overloadMargin, overloadUtilization)
+	isSlowLeader := isLeading && s.env.GetProcessorUtilization() > limit && s.countOverloadedMonitors(config) < maxOverloadedCount
 	own := &s.openPeer(s.transport.Self()).asLeader
-	if s.env.Now() >= own.suspectedUntil && (isLeading && utilization > limit || s.transport.IsLinkCongested()) {
+	if s.env.Now() >= own.suspectedUntil && (isSlowLeader || s.transport.IsLinkCongested()) {
 		own.suspectedUntil = s.env.Now() + overloadTime
 		s.scheduleWithdrawal(config.Ref, own.suspectedUntil)
 	}
