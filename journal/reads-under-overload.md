@@ -1,0 +1,75 @@
+# Reads under a general overload
+
+## Problem
+
+With [25,000 real peers](where-the-time-goes.md#after-hedged-reads-and-background-copies), reads grew from 8.6 to 12.4 datagrams per peer-second as the machines got busy, although [shared rounds](shared-rounds.md) should make them fall.
+Rounds took 47 datagrams for each lookup, where 10 reads a second and the full hold allow about 24. We logged every simulated round with the reason for its first read, and found three causes.
+
+All figures are simulated unless marked.
+
+## Any one read ended the hold
+
+A read's hold was shortened by half of its claimed delay, down to 60 ms, and the shortest hold starts the round of all. A fifth of the relays came from colluders that claim the longest delay.
+Honest claims were too long as well: after one overload, clients still believed round trips of 0.9 to 1.8 s minutes later, and their median claim was 420 ms. A round served 2.6 reads instead of 4.
+
+`scale scenarios/reference.toml --rate 10 --logins 0 --cold-clients 0 --peers 300000 --peers-per-core 50 --background 14 --samples 8 --group-warmup 50s --group-measure 40s`, with cores about 65% busy:
+
+| Shortest hold | p50, ms; seeds 1 to 3 | p99, ms | Datagrams for each lookup |
+|---|--:|--:|--:|
+| 60 ms | 457, 462, 473 | 717, 679, 715 | 63.5, 49.9, 51.4 |
+| 180 ms | 495, 479 | 734, 701 | 54.4, 49.6 |
+| 200 ms | 502, 481, 483 | 770, 683, 740 | 53.1, 48.5, 49.2 |
+| 260 ms | 523, 486 | 794, 679 | 51.1, 47.7 |
+| 200 ms at 55% utilization, rising to 360 at 85% | 513, 494, 498 | 817, 739, 759 | 51.1, 47.3, 48.3 |
+| **The same, but only within 1 s of the leader's last round** (ef94356b) | 521, 485, 494 | 776, 709, 730 | 51.5, 46.7, 46.2 |
+
+The last condition keeps a late read from waiting at a second leader, where nothing shares its round. **This trades latency for capacity.** In two calm minutes of a storm with 400 peers (two seeds), reads fell from 7.8–11.5 to 6.3–7.2 datagrams per peer-second,
+and the median rose by 70 to 100 ms. The p99 of the storm's worst minutes was 2 to 7 s with both. On 1,000 real peers, the queries of rounds fell only from 22.9 to 21.1 for each lookup (one run each, on different machines).
+
+## The reactions to a late result fed each other
+
+A ring on evenly loaded cores does not show this, so a temporary build made each of 8 rented cores 1.7 times as slow in a random 15% of its periods of 6 s. It ran `simulated_storm.toml` for 120 s with 400 peers in 4 groups, 20 records a peer,
+twice the churn, no events, and a slowdown of 1.75 to 1.8. The cores are about 55% busy between those periods.
+
+One slow machine could saturate all eight within 9 s. Leaders stepped down for any excess over a median that lagged by seconds: 38 monitors in 6 s, each for 45 s. Colluders never step down, so they then led.
+Entries raced second leaders and took over rounds, four fifths of them on processors over 80% busy. Rounds rose from 50 to 190 in 3 s, with 50 leaders instead of 9.
+
+| Failed lookups, %; seeds 1 to 7 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0 | 9.2 | 4.2 | 16.8 | 1.9 | 0.06 | 0.7 |
+| Stepping down needs the whole margin, and stops at three monitors | 0.5 | 1.1 | 1.0 | 8.1 | 0.06 | 0.2 | 0.8 |
+| An overloaded entry neither races nor takes over | 0 | 7.4 | 4.5 | | | | |
+| Both | 0 | 0.2 | 3.9 | 2.8 | 1.0 | 0 | 0.06 |
+| **Both, but it takes over after four failures** (44f489ea) | 0 | 0.4 | 2.7 | 3.6 | 0.2 | 0.03 | 0.06 |
+| Its p99, s | 1.7 | 6.8 | Timeout | Timeout | 5.8 | 3.8 | 4.6 |
+| The p99 before, s | 1.0 | Timeout | Timeout | Timeout | Timeout | 3.2 | 7.7 |
+
+Without the four failures, a faulty leader could withhold every result for as long as all entries are overloaded. The runs are chaotic, so only the sum over the seeds means anything. **The promise of 2 s still fails in six of them.**
+
+These runs had the detector's reaction to an overdue probe switched off. With it, the members sent 7,750 pings in 6 s, and 20% of the lookups failed in two of three seeds at a slowdown of 1.65, before this change.
+Eight machines exaggerate that, because each holds an eighth of every group.
+
+## A client paused for too long
+
+In a production promise check on real processes, two clients could not read a healthy range for 50 s. Their successes came at intervals that shrank by a fifth each time, which is the pause of the [read window](pauses-by-outcome.md).
+From the code, each of several rounds that fail together doubled it. They now double it once, and a success within 800 ms halves it. A range without a quorum also shrank the window of all ranges, which now takes failures in two (5c49a0a1).
+In the heaviest overload test, that costs a tenth of the lookups: 22 to 23% succeed instead of 24 to 26% (three seeds).
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| A leader ranks members that are busier than the median up to 150 or 300 ms lower | The busiest cores stayed as busy, and the median rose by 5 to 28 ms. The reply time already excludes a saturated member |
+| No race above 70% utilization | Within the noise (two seeds), because the utilization lags by 5 s |
+| The same with a utilization that lags by 2 s | 0.1, 1.5 and 3.8% failed with seeds 1 to 3, and the p99 of seed 1 rose to 3.6 s |
+| No takeovers at all, or no stepping down | With the pings on, worse in one of two seeds and about equal in the other. Some leaders are on a saturated machine |
+| If no leader has spare upload, only the first entry leads | 90, 90 and 82% of the lookups of a shortened `load_surge_home` with 256 peers succeed, against 90, 88 and 79%. Not kept |
+
+**A wrong guess:** we suspected the race first. By itself its removal gains little; the leaders that step down matter more.
+
+## Limits
+
+- Three colluding monitors that accuse themselves keep an honest leader on a busy machine from stepping down. Its entries can still accuse it.
+- Under overload, a leader that withholds results is replaced only after four timeouts.
+- A client on a saturated machine needs 3 to 4 s for a lookup in a ring that is otherwise 58% busy. It crosses its machine's queue six times, and nothing here changes that.
+- Logins did not change. With 80 keys on cores that are 57% busy, they take 671 / 1,440 ms (one seed, without the time for cryptography). Their tail is colluding entries in a row, and invalid votes.
