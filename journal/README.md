@@ -41,7 +41,7 @@ Read these first. They explain why Pollen has its present form.
 | Certified reads, removed | [Why they went](certified-reads-removed.md), *[design and measurements](certified-reads.md)*, *[against quorum reads](certified-against-quorum.md)*, *[long lapses](long-lapses.md)*, [the production ring](production-lookups.md), *[review](certified-review.md)*, *[other signatures and time checks](rejected-certificate-designs.md)* |
 | Writes and records | [Promises](promises.md), [one leader for each round](write-leader.md), [bulk writes](bulk-writes.md), [the review of their proof](proof-review.md), [attacks on them](attacks-on-writes.md), [dropping them](covered-promises.md), [prepares under overload](writes-displace-lookups.md), *[order of writes by clocks](write-order.md)*, [shared lists](shared-lists.md), [conditional writes and Update](conditional-write-api.md), [failing writes](write-failures.md), [watches](watches.md), [their batched checks](watch-checks.md), [expiry](expiry.md), [network time](network-time.md), [revocation](revocation.md), [tombstones](tombstones.md) |
 | Applications | [Inboxes](inboxes.md), [accounts](accounts.md), [forgetting expired blobs](expired-blobs.md), [an independent test](attacks-on-inboxes.md), [merged floods](overfull-inboxes.md), [a second test](attacks-on-applications.md) |
-| Overload | [One policy](overload-policy.md), [pauses](pauses-by-outcome.md), [a slow network](delay-floor.md), [a healed partition](healed-partition.md), [a partition that ends without an epoch](partition-without-an-epoch.md), [the capacity of the uplink](uplink-capacity.md), [read window](read-window.md), [retry delay](retry-delay.md), [congested uplinks](congested-uplinks.md), *[the first collapse](overload.md)*, *[load shedding](load-shedding.md)*, *[remedies that did not work](rejected-overload-remedies.md)* |
+| Overload | [One policy](overload-policy.md), [reads under a general overload](reads-under-overload.md), [pauses](pauses-by-outcome.md), [a slow network](delay-floor.md), [a healed partition](healed-partition.md), [a partition that ends without an epoch](partition-without-an-epoch.md), [the capacity of the uplink](uplink-capacity.md), [read window](read-window.md), [retry delay](retry-delay.md), [congested uplinks](congested-uplinks.md), *[the first collapse](overload.md)*, *[load shedding](load-shedding.md)*, *[remedies that did not work](rejected-overload-remedies.md)* |
 | Transport | [No handshake](transport.md), [datagram version 4](datagram-version-4.md), [hole punching](hole-punching.md), [reachability](reachability.md), [addresses as hints](addresses-as-hints.md), [queues at relays](relay-queues.md), *[stalls](transport-stalls.md)*, [field faults](field-faults.md), [NAT mappings](nat-mappings.md), [blocked UDP](udp-block.md) |
 | Processor time and memory | [Vote format](vote-format.md), [tuning](processor-tuning.md), [memory](peer-memory.md), [reads beside commits](reads-beside-commits.md), [wake-ups](wake-ups.md), [signatures](signatures.md), [one-core machines](one-core-machines.md), [profile with certified reads](processor-profile.md) |
 | Storage | [The log](store.md), [damage and restores](damage-and-restores.md) |
