@@ -15,3 +15,11 @@
 **Cost.** The wait starts when a third of a group has registered instead of one peer. If no group runs, the first one that returns waits for 5 minutes.
 
 **What remains.** A supervisor that the reopened group does not reach in that time cannot know of it.
+
+## A restart during the wait dropped the saved leases
+
+A model tester found this in the production promise check. The refill can end before the relearning, and the supervisor then saves its registry. A restart before the end of the relearning took those leases for the copy's, and dropped them.
+A range that needed a list got none, and refused writes for 5 minutes.
+
+Only the first start on a copy drops leases now, in the commit that marks the store as original. Any that a later start finds come from a complete refill, so they favour no early registrant.
+The write fence is unchanged: the restart still repeats the relearning, and a restored lease does not count as a registration for it.

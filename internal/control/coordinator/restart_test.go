@@ -119,3 +119,41 @@ func TestNewRejectsForeignKey(t *testing.T) {
 	_, err := coordinator.New(coordinator.Options{Env: c.SupervisorHost, Network: c.Parameters, Key: makeKey(1)})
 	assert.ErrorContains(t, err, "network file names "+c.SupervisorKey.ID().String())
 }
+
+// startSupervisorFromCopy returns a ring of 12 peers whose supervisor has saved their leases, and has just started on a copy of its files.
+func startSupervisorFromCopy(t *testing.T) *testNetwork {
+	c := startRing(t, 12)
+	c.RunFor(20 * time.Second)
+	c.SupervisorDisk.RestoreFiles(c.SupervisorDisk.Snapshot())
+	c.RestartSupervisor()
+	return c
+}
+
+func TestRestartDuringTheRelearningKeepsTheLeasesSavedSinceTheRestore(t *testing.T) {
+	c := startSupervisorFromCopy(t)
+	// A pause repeats the relearning, but not the refill.
+	c.RunFor(20 * time.Second)
+	c.SupervisorHost.Pause()
+	c.RunFor(10 * time.Second)
+	c.SupervisorHost.Resume()
+	c.WaitUntil(time.Minute, func() bool { return c.Supervisor.Status().State != coordinator.StateRefilling })
+	c.RunFor(2 * time.Second)
+	require.False(t, c.Supervisor.GrantsWriteLease(), "the relearning has ended")
+
+	c.RestartSupervisor()
+	require.False(t, c.Supervisor.LacksPeers())
+	c.RunFor(c.Parameters.Timing.Lease/2 - time.Second)
+	require.False(t, c.Supervisor.GrantsWriteLease(), "the saved leases have shortened the relearning")
+	c.WaitUntil(time.Minute, c.Supervisor.GrantsWriteLease)
+}
+
+// The first crash precedes the first commit, and the last follows it.
+func TestRestartAfterARestoreNeverUsesTheLeasesOfTheCopy(t *testing.T) {
+	for _, uptime := range []time.Duration{0, time.Microsecond, time.Millisecond, 10 * time.Second} {
+		c := startSupervisorFromCopy(t)
+		require.True(t, c.Supervisor.LacksPeers())
+		c.RunFor(uptime)
+		c.RestartSupervisor()
+		require.True(t, c.Supervisor.LacksPeers(), "after a crash at %s", uptime)
+	}
+}

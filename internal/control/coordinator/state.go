@@ -112,14 +112,14 @@ func (s *Supervisor) restore() error {
 		return nil
 	}
 	s.startRefill("restart")
-	wasRelearning := s.store.State(relearningStateName) != nil
-	hasHistory := len(names) > 0 && !s.store.IsRestored() && !wasRelearning
-	s.startLearning(hasHistory)
-	if hasHistory {
+	// The first start on a copy drops its leases, so any that a later start finds were saved after a refill of this store.
+	isOriginal := len(names) > 0 && !s.store.IsRestored()
+	if isOriginal {
 		s.restoreLeases()
 	} else {
 		s.store.SetState(leaseHeaderStateName, nil)
 	}
+	s.startLearning(isOriginal && s.store.State(relearningStateName) == nil)
 	// The new store ID and the state of the relearning now stand for a restore.
 	s.store.MarkOriginal()
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
