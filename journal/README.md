@@ -35,7 +35,7 @@ Read these first. They explain why Pollen has its present form.
 | Groups and admission | [Group size](group-size.md), [placement](placement.md), [vacancy queues](vacancy-queues.md), [limits of the fault model](limits-of-the-fault-model.md), [term length and transfer volume](transfer-volume.md), [growth](growth.md), [full groups in public networks](full-groups.md) |
 | Agreement | [Reconfiguration](reconfiguration.md), [statements through collectors](statements.md), [linear membership traffic](membership-cost.md), [mass outages](mass-outages.md), [short lists](short-lists.md), [failing disks and replayed exits](failing-disks-and-replays.md) |
 | Handoff | [The cost of keeping groups alive](group-upkeep.md), [what an epoch costs](handoff-overhead.md), [write debt](write-debt.md), [checkpoints](checkpoint.md), [joint acknowledgements](joint-acknowledgements.md), *[pairwise reconciliation](reconcile.md)*, *[its cost](handoff-cost.md)*, *[its quota](transfer-quota.md)* |
-| Recovery | [One named orderer](named-orderer.md), [early orders](early-orders.md), [Time to recover](storm-recovery.md), [within 15 s](fast-recovery.md), [without an operator](last-resort-recovery.md), [partial votes](partial-votes.md), [even partitions](partition-cost.md), [races with resizing](recovery-and-resizing.md), [ranges that never converged](campaign-failures.md), [restart of all processes](restart.md) |
+| Recovery | [One named orderer](named-orderer.md), [early orders](early-orders.md), [Time to recover](storm-recovery.md), [within 15 s](fast-recovery.md), [without an operator](last-resort-recovery.md), [partial votes](partial-votes.md), [even partitions](partition-cost.md), [a slow handoff that became a recovery](stopped-range.md), [races with resizing](recovery-and-resizing.md), [ranges that never converged](campaign-failures.md), [restart of all processes](restart.md) |
 | Restores and upgrades | [Disk format 3, and the end of accepted backups](disk-format-3.md), [the write fence as a lease](write-lease.md), [one rule for votes](vote-permission.md), [resets](resets.md), [exports and the loader](export-and-loader.md), [their first independent test](reset-faults.md) |
 | Quorum reads | [Shared rounds](shared-rounds.md), [the tail of one read](read-tail.md), [rounds and searches](quorum-reads.md), *[delegation](delegation.md)*, [retired routes](retired-routes.md), [first lookups](first-lookups.md), [the directory](directory.md), [routes by anti-entropy](route-sync.md), [logins](logins.md), [hot keys](hot-keys.md), [updates of a hot key](updates-of-a-hot-key.md), [the tail in a storm](storm-tail.md), [an independent test](attacks-on-lookups.md), *[direct or forwarded](read-path.md)*, *[designs that were not built](rejected-read-designs.md)* |
 | Certified reads, removed | [Why they went](certified-reads-removed.md), *[design and measurements](certified-reads.md)*, *[against quorum reads](certified-against-quorum.md)*, *[long lapses](long-lapses.md)*, [the production ring](production-lookups.md), *[review](certified-review.md)*, *[other signatures and time checks](rejected-certificate-designs.md)* |
