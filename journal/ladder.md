@@ -8,6 +8,7 @@ A 32-core machine cannot answer these, because its datagrams cost a fifth of tho
 2. The tail of a storm appears when the copies start, on machines that are [only 55% busy](slots-per-peer.md). Do the slow lookups share a client, a machine, a group or a second?
 3. Do the changes that the first answers led to hold on real machines, also with half a slot for each peer, as a large ring has? That takes 2,000 peers on 40 machines.
 4. The simulator [cannot predict](healed-partition.md) how long saturated machines need after a partition. Do the changes that it led to bring p99 under 2 s within 30 s on 20 real ones?
+5. Does step 2 hold on the round's final product, with the unchanged `peak_and_storm.toml`?
 
 ## Result
 

@@ -137,9 +137,58 @@ and the host withheld 10 to 16% of a core instead of 4 to 7%. From outside, the 
 
 In minute 7 the second run had 25.8 datagrams and 4,150 ms, on faster machines. But **the load rises until the storm ends**, and reads grow by 40% with it. In the storm, 58% of the slowest lookups began on a machine that was over 90% busy,
 and 39% were logins. So the tail of [2,000 peers on half-idle machines](ladder.md#the-storm) did not predict this one.
-Next: trace the stopped range, make groups that are low on members refill sooner, and stop reads from racing a second leader under general overload.
 
 ## After the fixes of handoffs and recoveries
 
 The question for the fourth run: does any range still stop? A simulation shows a chain from unfinished copies through a slow handoff to a long recovery, but one range in 256 stopped, and no smaller real ring has shown it.
 The report now describes each stopped range, and says which stores hold its unreadable writes.
+
+The product is that of cc31611c, with the same scenario, seed and size, and the peers' debug log. The machines were another slow draw: 82 µs for a signature check, and 11% withheld by the host. The run took 260 core-hours.
+
+**No range stopped, and the audit read every write. The run still failed** ([report](../reports/full-size/25000-cc31611c.json)): the storm's p99 was 3,090 ms, and 327 lookups had no result.
+One run without a stop does not prove that [the chain](stopped-range.md) caused the earlier one. Both columns are single runs on different machines, so only the counts of datagrams are comparable.
+
+| | Third run | Fourth run | Target |
+|---|--:|--:|--:|
+| Writes that the audit could not read; recoveries | 560; 1 | 0; 0 | 0 |
+| Lookups answered, %; without a result | 99.69; 177 | 99.81; **327** | ; 0 |
+| p99: calm; storm, ms | 1,650; 3,670 | **1,720; 3,090** | 800; 1,200 |
+| Writes saved, % | 99.76 | **99.72** | 99.9 |
+| Datagrams per peer-second: calm; worst minute | 13; 29 | 12; **28** | 16; 24 |
+| Of these, reads | 8.7; 12.4 | 7.4; 10.6 | |
+| Upload, kB/s: calm; worst minute | 4.3; 16.4 | 4.4; **16.5** | 5; 12 |
+| Median machine in the storm, from outside, one reading, % | 85 | **81** | 65 |
+| Memory with one slot: median; largest, MB | 23.5; 177 | **23.5; 112** | 20; 60 |
+
+| Phase | Limit, s | 50%; 90%; last machine, s | Peers computing | Peers sending and writing | Network and runner | Stolen | Awaiting the disk | Idle, and for what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Genesis | 90 | 119; 120; 125 | 6 | 4 | 18 | 11 | 0 | 60: the schedule of starts | More work: 80% more datagrams |
+| Seeding | | 53; 75; 151 | 36 | 9 | 23 | 9 | 0 | 23: other machines | No idle time, and more of it withheld |
+| First two calm minutes | | | 17 | 6 | 24 | 11 | 1 | 42: no work | |
+| Their busiest tenth | | | 18 | 6 | 34 | **32** | 0 | 10 | Slower machines: they send a quarter fewer datagrams |
+| Last two minutes of the storm | | | 25 | 8 | 29 | 11 | 1 | 27: no work | |
+| Their busiest tenth | | | 26 | 7 | 37 | **28** | 0 | **3** | The same |
+| Audit | 12 | 82; 90; 143 | 12 | 4 | 19 | 12 | 0 | 53: three lookups at a time | Slower machines: 32% withheld |
+
+| Traced lookups, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries | Logins among them, % |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Typical | 159 | 595 | 25 | 0 | 568 | 0 | 0 |
+| Slowest 1%, mean | 218 | 4,660 | 330 | 202 | 2,791 | 1,336 | 24 |
+
+Each machine logs the p99 of its own operations, writes included, for every 30 s. By the share of its core that the host withheld:
+
+| Withheld, % | Machines: calm; storm | Median busy: calm; storm, % | Intervals with a p99 over 2 s: calm; storm, % |
+|---|--:|--:|--:|
+| Under 10 | 337; 326 | 47; 59 | 1; 30 |
+| 10 to 20 | 78; 95 | 61; 68 | 5; 36 |
+| 20 to 30 | 38; 51 | 70; 79 | 15; 49 |
+| Over 30 | 46; 27 | 84; 91 | 23; 63 |
+
+### What stands in the way now
+
+1. **A tenth of the machines is saturated even when calm,** because the host and the tunnel take two thirds of its core. The calm tail is that of the clients on those machines. We looked at two machines with lookups that had no result; they were 95% and 99% busy throughout the storm.
+2. **A datagram costs more in a large cluster.** The machines' network takes 23% of a core for 580 datagrams a second, against 12% for 690 among [20 machines](ladder.md). That is one reason why small rings predict nothing.
+3. **In the storm, the tail reaches the clients on healthy machines too.** Dead members and colluders then use up most of a group's slack, so the 43rd vote is often one from a saturated machine. That is an inference: the traces do not name the voters.
+
+Cheaper reads cannot bring that tenth out of saturation, since it has 10% left before the copies begin. The next design to try is to give no slot to a peer whose processor is saturated.
+An attacker who overloads honest peers could then shape the sample, so it needs the placement model first.
