@@ -24,15 +24,15 @@ Honest claims were too long as well: after one overload, clients still believed 
 | **The same, but only within 1 s of the leader's last round** (ef94356b) | 521, 485, 494 | 776, 709, 730 | 51.5, 46.7, 46.2 |
 
 The last condition keeps a late read from waiting at a second leader, where nothing shares its round. **This trades latency for capacity.** In two calm minutes of a storm with 400 peers (two seeds), reads fell from 7.8–11.5 to 6.3–7.2 datagrams per peer-second,
-and the median rose by 70 to 100 ms. The p99 of the storm's worst minutes was 2 to 7 s with both. On 1,000 real peers, the queries of rounds fell only from 22.9 to 21.1 for each lookup (one run each, on different machines).
+and the median rose by 70 to 100 ms. The p99 of the storm's worst minute did not improve: 4.9 and 7.5 s, against 3.8 and 4.7. On 1,000 real peers, the queries of rounds fell only from 22.9 to 21.1 for each lookup (one run each, on different machines).
 
 ## The reactions to a late result fed each other
 
 A ring on evenly loaded cores does not show this, so a temporary build made each of 8 rented cores 1.7 times as slow in a random 15% of its periods of 6 s. It ran `simulated_storm.toml` for 120 s with 400 peers in 4 groups, 20 records a peer,
 twice the churn, no events, and a slowdown of 1.75 to 1.8. The cores are about 55% busy between those periods.
 
-One slow machine could saturate all eight within 9 s. Leaders stepped down for any excess over a median that lagged by seconds: 38 monitors in 6 s, each for 45 s. Colluders never step down, so they then led.
-Entries raced second leaders and took over rounds, four fifths of them on processors over 80% busy. Rounds rose from 50 to 190 in 3 s, with 50 leaders instead of 9.
+Such a period could saturate all eight within 12 s. Leaders stepped down for any excess over a median that lagged by seconds: 38 monitors in 6 s, each for 45 s. Colluders never step down, so they then led.
+Entries raced second leaders and took over rounds, four fifths of them on processors over 80% busy. Rounds rose from 50 to 175 in 3 s, with up to 60 leaders instead of 9.
 
 | Failed lookups, %; seeds 1 to 7 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -71,5 +71,5 @@ In the heaviest overload test, that costs a tenth of the lookups: 22 to 23% succ
 
 - Three colluding monitors that accuse themselves keep an honest leader on a busy machine from stepping down. Its entries can still accuse it.
 - Under overload, a leader that withholds results is replaced only after four timeouts.
-- A client on a saturated machine needs 3 to 4 s for a lookup in a ring that is otherwise 58% busy. It crosses its machine's queue six times, and nothing here changes that.
+- A client on a saturated machine needs 3 to 4 s for a lookup in a ring that is otherwise 58% busy. It crosses its machine's queue four to six times, and nothing here changes that.
 - Logins did not change. With 80 keys on cores that are 57% busy, they take 671 / 1,440 ms (one seed, without the time for cryptography). Their tail is colluding entries in a row, and invalid votes.
