@@ -55,6 +55,25 @@ In a production promise check on real processes, two clients could not read a he
 From the code, each of several rounds that fail together doubled it. They now double it once, and a success within 800 ms halves it. A range without a quorum also shrank the window of all ranges, which now takes failures in two (5c49a0a1).
 In the heaviest overload test, that costs a tenth of the lookups: 22 to 23% succeed instead of 24 to 26% (three seeds).
 
+## Result
+
+**With 25,000 real peers** ([report](../reports/full-size/25000-cc31611c.json), one run on other machines), rounds took 34 datagrams for each lookup instead of 47, and reads 7.4 to 10.6 per peer-second instead of 8.6 to 12.4.
+That build had the hold and the pauses, but not 44f489ea, and also changes to handoffs. **Its p99 was 1,720 ms when calm and 3,090 in the storm,** against 1,650 and 3,670 before, and targets of 800 and 1,200. Reads still grow by 40% with the load.
+
+The production ring at 6992b452, with seeds 1 to 3. The first four cases have the options of [the earlier table](read-tail.md#result), whose figures are in parentheses. The [reports](../reports/scale) are named `CASE-seed-N.json`.
+
+| Case | p50, ms | p99, ms | Datagrams | kB | Target | Floor, computed |
+|---|--:|--:|--:|--:|---|---|
+| `idle` | **204–229** (204–229) | **412–539** (430–479) | 119–133 (117–125) | 17.4–19.1 | 200 / 370; 20 kB | 159 / 218 |
+| `busy-45` | 447–469 (440–452) | **628–684** (616–668) | **52–55** (53–57) | **11.9–12.8** | p99 650; 50; 12 kB | 220 / 381 without a hold; 41 datagrams with the full one |
+| `busy-70` | 503–528 (456–475) | **710–791** (675–714) | **46–50.4** (51–56) | **11.5–12.2** | The same | The same |
+| `rate-100` | 428–442 (400–415) | 683–830 (654–924) | **48–51** (50–57) | 12.2–13.1 | 40 datagrams | 30, with 11 reads in a round |
+| `logins`: `--rate 2 --samples 1 --cold-clients 0 --logins 30 --login-keys 250` | 485–527 | **1,620–3,160** (1,830–2,610) | | | p99 1,500 | [1,900 over these links](logins.md#the-floors) |
+| `first`: `--rate 10 --samples 8 --logins 0 --cold-clients 500 --group-warmup 60s --group-measure 1s` | 274–304 | 597–729 | | | p99 800 | |
+
+Just before these changes, the idle p99 was 472, 446 and 538 ms with 127, 122 and 120 datagrams, and after them 539, 412 and 518 with 133, 126 and 119.
+300 idle watches cost 11.85 datagrams a second, against a target of 12, and 1,000 have their first states after 1.93 s, against 2 (one seed).
+
 ## What failed
 
 | Idea | Result |
