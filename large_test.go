@@ -17,6 +17,7 @@ import (
 )
 
 func TestLargeValuesRoundTrip(t *testing.T) {
+	slowtest.Skip(t)
 	writer, reader, key := sharedNetwork().NewClient(), sharedNetwork().NewClient(), pollen.GenerateKey()
 	for _, size := range []int{0, 4076, 4077, 9*4096 + 1, pollen.MaxLargeValueSize} {
 		value := make([]byte, size)

@@ -8,9 +8,11 @@ import (
 
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestGroupWithoutAQuorumSendsFewerQueriesThanWithOne(t *testing.T) {
+	slowtest.Skip(t)
 	const readCount, interval = 100, 100 * time.Millisecond
 	g, _ := startBusyGroup(t)
 	countQueries := func() uint64 {

@@ -14,9 +14,11 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestViolationWithTooManyColludersIsNotAFailure(t *testing.T) {
+	slowtest.Skip(t)
 	// A run ends at its first violation, which can also be the loss of the promise of a write.
 	var violations string
 	for seed := uint64(1); seed <= 8 && !strings.Contains(violations, "saved write lost"); seed++ {

@@ -37,6 +37,7 @@ func TestRunAnswersEveryLookupWithTheDirectory(t *testing.T) {
 }
 
 func TestKnownBugLookupNeedsMoreDatagramsThanAGroupHasMembers(t *testing.T) {
+	slowtest.Skip(t)
 	s, err := scenario.Load("../../../scenarios/reference.toml")
 	require.NoError(t, err)
 	result, err := Run(t.Context(), s, Options{Groups: 2, Clients: 1, Warmup: time.Minute, Duration: 3 * time.Minute})
