@@ -77,3 +77,8 @@ still holds: the outage ends when its cause does, or only the one write is lost.
 firewalls that hide an outage from the supervisor also stop the clients that were connected before.
 And when more members than the fault limit run from disk images, a write that they have lost need not return with its two remaining holders of seven, even after an hour.
 That bound held on the default seed only. The test now requires that later writes are read.
+
+## At 269db075
+
+Every product package now has a short test of its own; eleven had none. With four more slow tests skipped and a warm build cache, `make test-short` needs 169 CPU seconds, or 42 s for each of four cores.
+It took 75 s on four cores that other jobs kept fully busy. We had no idle ones for the target of 60 s.

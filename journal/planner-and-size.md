@@ -98,3 +98,6 @@ Smaller options that keep every feature: a reflective codec in place of the `Cod
 and ending the support of disk formats 1 and 2, an estimated 200.
 
 **Decision.** Keep the features, and miss the target.
+
+At 269db075 the product has 74,768 lines, by the same count. A second search found nothing to delete. `deadcode` lists only public functions and one for other platforms, and the 70 longest of 306 repeated runs of
+eight lines are imports, declarations and one test fixture. The code for disk formats 1 and 2 stays, because the upgrade from fa62737 needs it.

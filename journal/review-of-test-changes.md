@@ -59,4 +59,14 @@ Another model, which had written none of them, reviewed these at c45f0dd7.
 | The runner's rule for "unanswered" (2b0d5804) | A reply counts by when the client sent it, not by when the runner read it. A client still gets 90% of the remaining timeout, and the last tenth as a margin. The deadline moves only for a request that the runner sent late, by a tenth of that delay. A late reply behind a late timer used to pass, and now fails | As strict for the product. Its test now rejects a client that takes 1.2 times its timeout, instead of 1.5 |
 | The JavaScript test of an incomplete listing uses a fake peer (b67f4cf2) | The product now refuses the lower capacity by which the test made a listing incomplete. The Go test of that response only searched the body for one id. So nothing tied the fake's fields to the server's, or checked what a discard leaves | **Weaker, and restored.** The Go test compares the code and all fields of the entry, and requires that only this entry remains |
 | A handoff with eight silent proposers may take 30 s instead of 20.4 s (ca3c6585) | The limit was twice a start delay of the product, and so rose to 39.6 s unnoticed when e29c97d1 spaced the proposers. In 12 seeds the handoff takes 26.0 to 26.6 s, and an urgent one 15.3 to 16.7 s | **Weaker, because the product is slower** for a group with slack, [on purpose](handoff-overhead.md). Only undoing that would restore it. An urgent handoff has a limit of 20 s, and both limits are now fixed numbers |
-| The relay test searches 200 seeds instead of 40, and skips seed 80 (22aad243, 641829ab) | The limit ends a search for the test's precondition, and bounds no result. The first 13 seeds and each group without reachable members still run in full, with the same limits. Seed 80 fails before the load starts, and is an expected failure with an exact message | As strict. Seed 80 is a bug of the product, and the skip must go with its fix |
+| The relay test searches 200 seeds instead of 40, and skips seed 80 (22aad243, 641829ab) | The limit ends a search for the test's precondition, and bounds no result. The first 13 seeds and each group without reachable members still run in full, with the same limits. Seed 80 fails before the load starts, and is an expected failure with an exact message | As strict. Seed 80 was a bug of the product: 8b316a46 fixed it, and removed the skip |
+
+The same model then read every later commit up to 269db075 that removes or changes a line of a Go test. These changed what a test requires:
+
+| Change | Verdict |
+|---|---|
+| A [stalled conditional writer](stalled-conditional-write.md) may get an unknown outcome over HTTP (f701d3ad) | The old test was wrong. Its rule moved to virtual time, and the test now also checks the final version |
+| Only the signers of an early order must refuse a promise (de2441c1) | The old test was wrong. It now requires a quorum of signers, which leaves no majority that could promise |
+| An arbiter orders for a request 30 s after its partition (5b8bd245); a frozen newcomer votes partially (155a2e50) | Both follow a new rule. The second also changed the model, and added an invariant |
+| 1,200 unsaved records instead of 300 in the replay test (cadd840a) | Only a precondition: fewer no longer cause the message that the test replays |
+| With 11 vacancies, an agreement stalls after 38 s instead of 10 (f09dd211) | **Weaker, on purpose:** the short timeout turned slow handoffs into recoveries. With 21 it is still 10 s |
