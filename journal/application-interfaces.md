@@ -1,7 +1,7 @@
 # The application interfaces
 
 Applications need a small Go API, and an HTTP API that is safe on a desktop and costs under 2 ms per lookup. All timings
-are from real processes on a loaded machine; `reports/api-latency.md` has the table.
+are from real processes on a loaded machine; `reports/api-latency.md` at c45f0dd7 has the table.
 
 ## One client, three packages
 

@@ -42,7 +42,7 @@ Not built: 64 promises in one query would save about 4% of the datagrams, and ve
 
 ## The same calls through each interface
 
-`scripts/measure-apis` now times inboxes, accounts and large values ([figures](../reports/api-latency.md#inboxes-accounts-and-large-values)). Real processes on tmpfs, three calls each.
+`scripts/measure-apis` now times inboxes, accounts and large values (`reports/api-latency.md` at c45f0dd7). Real processes on tmpfs, three calls each.
 
 | Gap | Cause | Change | Before; after |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Conditional writes and Update in four interfaces
 
 **Problem.** Only HTTP had a conditional write, which `httpapi` passed to the client through context values, beside a lock and a read of its own. [Shared lists](shared-lists.md) lost a fifth of their updates without one.
-Figures are from real processes on loopback and tmpfs, on four cores of a loaded machine. `reports/api-latency.md` has the table.
+Figures are from real processes on loopback and tmpfs, on four cores of a loaded machine. `reports/api-latency.md` at c45f0dd7 has the table.
 
 ## What Update does after an unknown outcome
 
