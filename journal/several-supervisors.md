@@ -82,6 +82,16 @@ The other nine are emulated, so **the whole network has still not run.** Five co
 | The same, while one supervisor is lost in a storm | All got their next list within 1.33 intervals | 1.2, 1.8 | 1.6 GB | 13, 15 MB/s |
 
 In the first run, beside which tests ran at idle priority, the emulated peers reached their memory limit of 8 GiB, and fell up to 112 s behind. The supervisor's socket also dropped 2.2 million datagrams. We take those for the bursts of the lagging peers, since the second run dropped 708, but have not shown it.
-The [second run](../reports/registration-share.json) exits with an error too: the supervisor reported false outages of 83 ranges in the first 70 s, while the peers were up to 19 s behind, and of one more in the storm.
+The second run, whose report is in c45f0dd7, exits with an error too: the supervisor reported false outages of 83 ranges in the first 70 s, while the peers were up to 19 s behind, and of one more in the storm.
 
 The first attempt needed 14 GB for the peers, because each had a table of handlers of 2 kB.
+
+We repeated both at 269db075, on seven cores of a busy machine, with 24 GiB for the peers.
+
+| Run | Result | Cores: mean, peak | Memory | Peak upload, download |
+|---|---|--:|--:|--:|
+| [3 million peers](../reports/registration-3-million.json) | All registered within 480 s. **Only 40% of the groups had a list when we stopped it after 28 minutes**, and the supervisor took all its 3,838 ranges for unavailable | 1.2, 1.7 | 6.1 GB | 11, 14 MB/s |
+| [The same rates](../reports/registration-share.json), both phases | All groups got their lists, with no false outage | 1.1, 1.8 | 1.6 GB | 16, 8 MB/s |
+
+**So the lagging peers were a wrong guess.** They fell at most 4.4 s behind this time, and the supervisor's socket again dropped 2.2 million datagrams. The rates are not the cause either, since the second run has them.
+Something grows with the number of peers or groups, in the supervisor or in the emulation: the first run peaked at twice the datagrams a second. We did not trace it.
