@@ -1,6 +1,7 @@
 # 10,000 seeds on the final product
 
-All runs are simulated. The [report](../reports/campaign.txt) is of 269db075.
+All runs are simulated. The [report](../reports/campaign.txt) is of 269db075. Two seeds failed, and 29 met the listed bug of a successor without a majority.
+1,559 left the assumptions, and 11 of those broke an invariant there. Three of the 11 lost a write or a promise: two groups of 4 had two faulty members, and one reset had a single honest source.
 
 Before it, 5,700 seeds from 6000001 ran on five successive builds, and none failed. We took that for a sign that the 10,000 would pass. They did not, and the product was frozen by then.
 So each failure has an expected failure that replays its seed. A change of the trace can hide such a bug, and the test then needs a script of the faults below.
