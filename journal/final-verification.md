@@ -73,7 +73,7 @@ done so within 30 s in two runs of three. The script failed the first run becaus
 |---|---|---|
 | Two clients could not read a healthy range for 50 s after 9 of its members crashed, with "no query sent" | Rounds that failed together each doubled the pause of the read window | Fixed in 5c49a0a1; not seen in two later runs. Two reads had failed with that message beside a loading range, which was not traced |
 | A range refused writes until the end of the run, over 70 s after the supervisor's restart | A supervisor that still relearned after a restore dropped the leases that it had saved since | Fixed in 269db075. The production check sees this only if its random account is in that range |
-| A reset also sealed the preceding range, whose recovery had just been ordered, for almost 6 minutes | The command signed while a restored supervisor could not yet sample a group | Open, in the [known issues](../docs/known-issues.md) |
+| A reset also sealed the preceding range, whose recovery had just been ordered, for almost 6 minutes | The command signed while a restored supervisor could not yet sample a group | Open, in the [known issues](../README.md#known-issues) |
 
 The median get took 0.2 to 0.5 s without any link delay, at 6 to 15 reads a second for each group. That fits the hold of shared rounds.
 

@@ -61,5 +61,5 @@ So a range refuses new names at 2^20 headers, fences included. Blobs and inboxes
 | One copy to a new member | Unbounded | 250 MB |
 | Mean upload at 0.4 copies an hour | Unbounded | 28 kB/s |
 
-Deleting the 262,144 live records adds a quarter. A writer who then gives every name a fence and an abandoned promise can triple it, and colluders add what they can [in a recovery](../docs/known-issues.md#an-attackers-work-has-no-tight-bound).
+Deleting the 262,144 live records adds a quarter. A writer who then gives every name a fence and an abandoned promise can triple it, and colluders add what they can [in a recovery](../README.md#an-attackers-work-has-no-tight-bound).
 The price is the one for which the cap was rejected at first: the reference workload reaches it in about four years, with 16,384 ranges. `TestRangeAtItsHeaderCapRefusesOnlyNewNames` is the test.

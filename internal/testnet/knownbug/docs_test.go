@@ -29,7 +29,7 @@ func TestDocsNameExactlyTheExpectedFailures(t *testing.T) {
 		return err
 	}))
 	var documentedNames []string
-	for _, path := range []string{"docs/known-issues.md", "docs/guarantees.md"} {
+	for _, path := range []string{"README.md", "docs/guarantees.md"} {
 		page, err := fs.ReadFile(repository, path)
 		require.NoError(t, err)
 		documentedNames = append(documentedNames, namePattern.FindAllString(string(page), -1)...)

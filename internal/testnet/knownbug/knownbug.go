@@ -1,5 +1,5 @@
 // Package knownbug marks the check of an open bug as expected to fail. Each test that uses it is named in
-// docs/known-issues.md or, for a limit of the design, in docs/guarantees.md.
+// the known issues of README.md or, for a limit of the design, in docs/guarantees.md.
 package knownbug
 
 import (
