@@ -45,5 +45,5 @@ func TestClientOfAnOlderNetworkGetsBothVersions(t *testing.T) {
 	defer cancel()
 	_, err = client.Get(ctx, pollen.Address{Owner: owner, Name: "name"})
 	require.ErrorIs(t, err, pollen.ErrUnavailable)
-	require.ErrorContains(t, err, "uses protocol version 3 and this program uses version 5")
+	require.ErrorContains(t, err, "uses protocol version 3 and this program uses version 6")
 }

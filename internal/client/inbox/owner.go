@@ -63,7 +63,7 @@ func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
 	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) {
 		switch {
 		case errors.Is(err, lookup.ErrNotFound) || errors.Is(err, lookup.ErrReopened):
-			eraFloor, _ := record.SplitInboxSequence(uint64(listing.Era) << record.EraShift)
+			eraFloor, _ := record.SplitInboxSequence(uint64(listing.Eras.Current) << record.EraShift)
 			o.write(o.signControl(eraFloor+1, limits, true), nil, repeat)
 		case !hasItems(err):
 			onDone(err)

@@ -58,7 +58,7 @@ func (c *Client) ResolveListed(listing *quorum.Listing, r *record.Record) *GetRe
 	isOutdated := func(listed *record.Record) bool {
 		return c.cache.getMinVersion(listed.Key()).Compare(listed.Version()) > 0
 	}
-	if listing.IsPartial || r.ExpiresAt != 0 || !r.IsValidInEra(listing.Era) || isOutdated(r) || isOutdated(control) {
+	if listing.IsPartial || r.ExpiresAt != 0 || !r.IsValidIn(listing.Eras) || isOutdated(r) || isOutdated(control) {
 		return nil
 	}
 	for _, listed := range []*record.Record{r, control} {

@@ -192,9 +192,9 @@ func (r *listingRead) Evaluate() bool {
 
 func (r *listingRead) finish(t *collection.Tally, listing *quorum.Listing) {
 	r.call.Succeed(t)
-	listing.Era = t.Config().Era
+	listing.Eras = t.Config().GetEras()
 	err := CheckCompleteness(listing)
-	if !listing.GetControl().Record.IsValidInEra(listing.Era) {
+	if !listing.GetControl().Record.IsValidIn(listing.Eras) {
 		err = fmt.Errorf("%w: %w, and collection %.8s has not been created since", ErrUnavailable, ErrReopened, r.key)
 	}
 	r.onDone(listing, err)

@@ -260,7 +260,7 @@ func (w *watch) acceptPushed() {
 		}
 	}
 	route := w.set.router.FindRoute(w.key)
-	isEligible := route != nil && r.IsValidInEra(route.Config.Era) && stored.Version.Compare(w.set.reader.GetMinVersion(w.key)) >= 0
+	isEligible := route != nil && r.IsValidIn(record.NewEras(route.Config.Era, 0)) && stored.Version.Compare(w.set.reader.GetMinVersion(w.key)) >= 0
 	if agreeingCount >= agreementCount && w.isFresh && isEligible && w.isLive(r) {
 		w.accept(Result{Record: r}, false)
 	}

@@ -107,19 +107,19 @@ func (s *Supervisor) listSealed(prefix keyspace.Prefix) *message.ResetReply {
 	return reply
 }
 
-// findResetEra returns the era of a first configuration of prefix.
-func (s *Supervisor) findResetEra(prefix keyspace.Prefix) (uint16, error) {
+// findResetRange returns the range whose eras a first configuration of prefix has.
+func (s *Supervisor) findResetRange(prefix keyspace.Prefix) (*ring.ResetRange, error) {
 	latest := s.network.Resets.FindLatest(prefix)
 	listed := latest.FindRange(prefix)
 	if listed == nil || prefix.Length > ring.MaxDepth {
-		return 0, fmt.Errorf("%s is not a group within one range of reset %d", prefix, latest.Number)
+		return nil, fmt.Errorf("%s is not a group within one range of reset %d", prefix, latest.Number)
 	}
 	for _, known := range s.listKnownConfigs(prefix) {
 		if known.Era > listed.Era {
-			return 0, fmt.Errorf("reset %d gives era %d to %s, but %s has era %d", latest.Number, listed.Era, prefix, known.Ref, known.Era)
+			return nil, fmt.Errorf("reset %d gives era %d to %s, but %s has era %d", latest.Number, listed.Era, prefix, known.Ref, known.Era)
 		}
 	}
-	return listed.Era, nil
+	return listed, nil
 }
 
 // sampleFirstConfig runs onDone with a draft, unless a sample of prefix is in progress: that request was a retransmission.
@@ -158,12 +158,13 @@ func (s *Supervisor) maySampleForReset(hasServingGroup bool) bool {
 }
 
 func (s *Supervisor) draftFirstConfig(prefix keyspace.Prefix, drawn sample) (*ring.Config, error) {
-	era, err := s.findResetEra(prefix)
+	listed, err := s.findResetRange(prefix)
 	if err != nil {
 		return nil, err
 	}
 	config := s.draftConfig(prefix, drawn.contacts)
-	config.Origin, config.Era, config.Epoch = ring.OriginReset, era, 1
+	config.Origin, config.Epoch = ring.OriginReset, 1
+	config.Era, config.KeptEraCount = listed.Era, listed.KeptEraCount
 	config.Generation = s.network.Resets.FindLatest(prefix).GetFirstGeneration()
 	config.SetLoading(true)
 	// A ring of one group shrinks as far as in a handoff. Any other group is as large as its predecessor, or as one of
@@ -189,13 +190,13 @@ func (s *Supervisor) draftFirstConfig(prefix keyspace.Prefix, drawn sample) (*ri
 
 // startFirstConfig countersigns draft, and tells its members once that is durable.
 func (s *Supervisor) startFirstConfig(draft *ring.Config) (*ring.Proof, error) {
-	era, err := s.findResetEra(draft.Prefix)
+	listed, err := s.findResetRange(draft.Prefix)
 	if err != nil {
 		return nil, err
 	}
 	isFirst := draft.Origin == ring.OriginReset && draft.IsLoading() && len(draft.Predecessors) == 0
 	generation := s.network.Resets.FindLatest(draft.Prefix).GetFirstGeneration()
-	if !isFirst || draft.NetworkID != s.network.ID || draft.Era != era || draft.Generation != generation {
+	if !isFirst || draft.NetworkID != s.network.ID || draft.GetEras() != listed.GetEras() || draft.Generation != generation {
 		return nil, fmt.Errorf("%s is no first configuration of the latest reset", draft.Ref)
 	}
 	for _, known := range s.listKnownConfigs(draft.Prefix) {

@@ -135,7 +135,7 @@ func (s *Supervisor) updateOrder(g *group, isCommittedToMerge bool) {
 func (s *Supervisor) isCommittedToMerge(g *group) bool {
 	for prefix := g.prefix(); prefix.Length > 0; prefix = prefix.Parent() {
 		if lower := s.groups.find(prefix.Parent().Extend(0, 1)); lower != nil && lower.config().MergePrepared {
-			return lower.config().Era == g.config().Era
+			return lower.config().GetEras() == g.config().GetEras()
 		}
 	}
 	return false
@@ -144,7 +144,7 @@ func (s *Supervisor) isCommittedToMerge(g *group) bool {
 // findMergeSibling returns the sibling of g if the two can merge and it is under pressure to.
 func (s *Supervisor) findMergeSibling(g *group) *group {
 	sibling := s.groups.find(g.prefix().Sibling())
-	if sibling == nil || sibling.pressure != ring.ResizeMerge || sibling.config().Era != g.config().Era ||
+	if sibling == nil || sibling.pressure != ring.ResizeMerge || sibling.config().GetEras() != g.config().GetEras() ||
 		!slices.Equal(sibling.config().SplitEpochs, g.config().SplitEpochs) {
 		return nil
 	}

@@ -54,6 +54,8 @@ type Range struct {
 	Prefix keyspace.Prefix `json:"prefix"`
 	// Era is that of the group. No record has a later one.
 	Era uint16 `json:"era"`
+	// KeptEraCount is the number of earlier eras whose records were valid in the group.
+	KeptEraCount uint16 `json:"kept_era_count,omitzero"`
 	// MemberCount members of a group of GroupSize have supplied all that they held. GroupSize is zero if no
 	// group was found.
 	MemberCount uint8 `json:"member_count"`
@@ -70,8 +72,12 @@ type Range struct {
 // SetGroup records that memberCount members of config have supplied the range.
 func (r *Range) SetGroup(config *ring.Config, memberCount int) {
 	r.Era, r.MemberCount, r.GroupSize = config.Era, uint8(memberCount), uint8(config.Size())
+	r.KeptEraCount = config.KeptEraCount
 	r.IsComplete = memberCount >= config.Quorum()
 }
+
+// GetMinEra returns the first era whose records were valid in the group.
+func (r Range) GetMinEra() uint16 { return record.NewEras(r.Era, r.KeptEraCount).Min }
 
 // IsSupplied reports whether any member or record was found for the range.
 func (r Range) IsSupplied() bool { return r.MemberCount > 0 || r.RecordCount > 0 }
@@ -80,7 +86,7 @@ func (r Range) IsSupplied() bool { return r.MemberCount > 0 || r.RecordCount > 0
 func (r *Range) Code(c *wire.Codec) {
 	r.Prefix.Code(c)
 	c.Require(r.Prefix.Length <= ring.MaxDepth, "prefix longer than the ring depth limit")
-	wire.Uint(c, &r.Era)
+	record.CodeEra(c, &r.Era, &r.KeptEraCount)
 	wire.Uint(c, &r.MemberCount)
 	wire.Uint(c, &r.GroupSize)
 	c.Flags(&r.IsComplete)

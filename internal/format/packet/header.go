@@ -10,7 +10,7 @@ import (
 
 const (
 	// Version changes only if older peers cannot skip what a newer one adds.
-	Version = 5
+	Version = 6
 	// MaxSize is the largest UDP payload on an untested path. It fits the smallest MTU of IPv6.
 	MaxSize = 1232
 	// MaxWideSize is the largest UDP payload that a receiver can ask for. With IPv6, it fits an MTU of 1,448 bytes.

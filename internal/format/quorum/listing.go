@@ -11,8 +11,8 @@ import (
 // Listing is the verified state of a collection, merged as a store would merge it. It extends the read rule to sets: a
 // client returns it once a quorum has voted for sets that it covers, so it has every saved item or a newer version.
 type Listing struct {
-	// Era is that of the range when a quorum voted.
-	Era uint16
+	// Eras are those of the range when a quorum voted.
+	Eras record.Eras
 	// IsPartial says that saved items may be missing. OverfullTags then has the ticket tags whose items an honest member has
 	// omitted, and the listing is complete for all others. It is empty after a timeout.
 	IsPartial    bool

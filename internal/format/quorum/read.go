@@ -79,7 +79,7 @@ const (
 	ReadLive
 	// ReadExpired allows the read to return the record as expired.
 	ReadExpired
-	// ReadReopened says that the key has no version in the current era of its range.
+	// ReadReopened says that the key has no version since a reset has discarded the records of its range.
 	ReadReopened
 )
 
@@ -91,7 +91,8 @@ func (o ReadOutcome) IsFinal() bool { return o >= ReadLive }
 func (t *Tally) DecideRead(read Read) ReadOutcome {
 	held := read.Held
 	// ReadReopened returns no version, so a minimum version of an earlier era does not prevent it.
-	isReopened := !held.Record.IsValidInEra(t.config.Era) && read.MinVersion.Era() < t.config.Era
+	eras := t.config.GetEras()
+	isReopened := !held.Record.IsValidIn(eras) && read.MinVersion.Era() < eras.Min
 	isEligible := t.config.Prefix.Contains(read.Key) && held.Version.Era() <= t.config.Era && (isReopened || held.Version.Compare(read.MinVersion) >= 0)
 	if !isEligible || !t.IsDecisive(t.ListAtMost(held.Version)) {
 		return ReadUndecided
@@ -105,7 +106,7 @@ func (t *Tally) DecideRead(read Read) ReadOutcome {
 		return ReadNeedsExpiry
 	case expiry == ExpiryLive && held.Record != nil && held.Record.Pruned:
 		return ReadUndecided
-	case !held.Record.IsValidInEra(t.config.Era):
+	case !held.Record.IsValidIn(eras):
 		return ReadReopened
 	case expiry == ExpiryPassed:
 		return ReadExpired

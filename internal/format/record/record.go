@@ -31,9 +31,6 @@ const (
 	MaxNameSize  = 255
 	// MaxExpiresAt is the last second of the year 9999.
 	MaxExpiresAt = 253402300799
-	// EraShift is the position of the era in a sequence number. The era of a range is zero
-	// until a reset discards its records, and a range accepts only sequence numbers of its own era.
-	EraShift = 52
 	// RevocationSequence is the sequence of every revocation, and of no other record.
 	RevocationSequence uint64 = math.MaxUint64
 )
@@ -117,14 +114,6 @@ func (v Version) GetBlobExpiry() uint64 {
 		return 0
 	}
 	return expiresAt
-}
-
-// Era returns the first era in which a range accepts v.
-func (v Version) Era() uint16 {
-	if v.IsRevocation() {
-		return 0
-	}
-	return uint16(v.Sequence >> EraShift)
 }
 
 // Code implements wire.Value.
@@ -301,9 +290,6 @@ func (r *Record) Version() Version {
 	return Version{r.Sequence, [16]byte(hash[:16])}
 }
 
-// Era returns the first era in which a range accepts r.
-func (r *Record) Era() uint16 { return Version{Sequence: r.Sequence}.Era() }
-
 // IsFinal reports whether no other version can replace r.
 func (r *Record) IsFinal() bool { return r.Kind == KindBlob || r.Kind == KindRevocation }
 
@@ -314,15 +300,6 @@ func (r *Record) IsDeletion() bool { return r.Kind == KindTombstone || r.Kind ==
 // writes. Stores drop those.
 func (r *Record) IsObsoleteBallot() bool {
 	return r.ExpiresAt == 1 && strings.HasPrefix(r.Name, ballotPrefix)
-}
-
-// IsValidInEra reports whether a range in era may accept and serve r, which is nil for an absent
-// key. A range in a new era may have lost a newer version of any record that is not final.
-func (r *Record) IsValidInEra(era uint16) bool {
-	if r == nil {
-		return era == 0
-	}
-	return r.IsFinal() || r.Era() == era
 }
 
 // Prune returns a copy of r without its value.

@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/wire"
 )
 
@@ -81,8 +82,8 @@ type Config struct {
 	Ref
 	NetworkID [32]byte
 	Origin    Origin
-	// Era increases with each reset that discards the records of this range; see record.EraShift.
-	Era uint16
+	// Era is that of new writes. The records of KeptEraCount earlier eras are valid too; see record.Eras.
+	Era, KeptEraCount uint16
 	// Predecessors are the hashes of the configurations whose state this one takes over.
 	Predecessors []Hash
 	// ListNumber is the Number of the candidate list used last.
@@ -105,6 +106,12 @@ type Config struct {
 	// Extensions are the fields that were added after format version 1. Without any, the encoding is that of version 1.
 	Extensions wire.Extensions
 }
+
+// GetEras returns the eras of the range.
+func (c *Config) GetEras() record.Eras { return record.NewEras(c.Era, c.KeptEraCount) }
+
+// GetMinEra returns the first era whose records are valid. Only a discard raises it.
+func (c *Config) GetMinEra() uint16 { return c.GetEras().Min }
 
 // Size returns the number of slots.
 func (c *Config) Size() int { return len(c.Members) }
@@ -186,7 +193,7 @@ func (c *Config) CodeDelta(codec *wire.Codec, base []Member) {
 	codec.Fixed(c.NetworkID[:])
 	wire.Uint(codec, &c.Origin)
 	codec.Require(c.Origin <= OriginReset, "unknown configuration origin")
-	wire.Uint(codec, &c.Era)
+	record.CodeEra(codec, &c.Era, &c.KeptEraCount)
 	wire.Slice(codec, &c.Predecessors, MaxPredecessors)
 	wire.Uint(codec, &c.ListNumber)
 	wire.Uint(codec, &c.ReserveCursor)

@@ -11,6 +11,7 @@ import (
 
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/wire"
 )
 
@@ -33,16 +34,20 @@ var (
 	ErrResetConflict = errors.New("the reset lists conflict")
 )
 
-// ResetRange is a range that a reset starts again, and the era of its new groups.
+// ResetRange is a range that a reset starts again, and the eras of its new groups, as in Config.
 type ResetRange struct {
-	Prefix keyspace.Prefix `toml:"prefix"`
-	Era    uint16          `toml:"era"`
+	Prefix       keyspace.Prefix `toml:"prefix"`
+	Era          uint16          `toml:"era"`
+	KeptEraCount uint16          `toml:"kept_era_count,omitempty"`
 }
+
+// GetEras returns the eras of the new groups.
+func (r *ResetRange) GetEras() record.Eras { return record.NewEras(r.Era, r.KeptEraCount) }
 
 // Code implements wire.Value.
 func (r *ResetRange) Code(c *wire.Codec) {
 	r.Prefix.Code(c)
-	wire.Uint(c, &r.Era)
+	record.CodeEra(c, &r.Era, &r.KeptEraCount)
 }
 
 // Reset invalidates every earlier configuration that shares a key with its ranges.
@@ -167,6 +172,23 @@ func (l *ResetList) GetEra(prefix keyspace.Prefix) (era uint16) {
 	return era
 }
 
+// GetMinEra returns the highest record.Eras.Min that a key of prefix has by its latest reset.
+func (l *ResetList) GetMinEra(prefix keyspace.Prefix) (minEra uint16) {
+	var later []keyspace.Prefix
+	for _, r := range slices.Backward(l.GetResets()) {
+		for _, listed := range r.Ranges {
+			if !listed.Prefix.Overlaps(prefix) {
+				continue
+			}
+			if !prefix.IsCoveredBy(later) && !listed.Prefix.IsCoveredBy(later) {
+				minEra = max(minEra, listed.GetEras().Min)
+			}
+			later = append(later, listed.Prefix)
+		}
+	}
+	return minEra
+}
+
 // Check returns nil if the configuration ref may serve: its reset is listed, and no later one shares a key with it.
 func (l *ResetList) Check(ref Ref) error {
 	if l.IsReplaced(ref) {
@@ -244,6 +266,8 @@ func (l *ResetList) validateRanges(ranges []ResetRange) error {
 			return fmt.Errorf("prefix %s has %d bits, limit is %d", r.Prefix, r.Prefix.Length, MaxDepth)
 		case earlier.overlaps(r.Prefix):
 			return fmt.Errorf("prefix %s overlaps another range of the reset", r.Prefix)
+		case r.Era > record.MaxEra || r.KeptEraCount > r.Era:
+			return fmt.Errorf("era of %s is %d with %d kept ones, limit is %d", r.Prefix, r.Era, r.KeptEraCount, record.MaxEra)
 		case r.Era < l.GetEra(r.Prefix):
 			return fmt.Errorf("era of %s is %d, but an earlier reset has begun era %d",
 				r.Prefix, r.Era, l.GetEra(r.Prefix))

@@ -42,7 +42,7 @@ func (s *resetSigner) tryAppend(
 ) (*ResetList, error) {
 	var ranges []ResetRange
 	for _, text := range prefixes {
-		ranges = append(ranges, ResetRange{mustParsePrefix(s.t, text), era})
+		ranges = append(ranges, ResetRange{Prefix: mustParsePrefix(s.t, text), Era: era})
 	}
 	return list.Append(s.network.ID, s.rootKey, identity.GenerateKey(s.random).ID(), ranges, time.Unix(unixSeconds, 0))
 }
@@ -201,4 +201,20 @@ func TestOpenSignatureNamesItsRangeAndReset(t *testing.T) {
 	require.False(t, list.VerifyOpen(config.OtherHalf(), signature))
 	require.False(t, list.VerifyOpen(config, SignOpen(s.rootKey, config)))
 	require.False(t, s.append(list, 200, 0, "0*").VerifyOpen(config, signature))
+}
+
+func TestMinEraIsThatOfTheLatestResetOfEachKey(t *testing.T) {
+	s := newResetSigner(t)
+	discarded := s.append(nil, 100, 1, "0*")
+	undone := []ResetRange{{Prefix: mustParsePrefix(t, "00*"), Era: 2, KeptEraCount: 2}}
+	list, err := discarded.Append(s.network.ID, s.rootKey, s.rootKey.ID(), undone, time.Unix(200, 0))
+	require.NoError(t, err)
+	var decoded ResetList
+	require.NoError(t, wire.Decode(wire.Encode(list), &decoded))
+	require.NoError(t, decoded.Verify(&s.network))
+	for text, expected := range map[string]uint16{"*": 1, "0*": 1, "01*": 1, "00*": 0, "001*": 0, "1*": 0} {
+		require.Equal(t, expected, decoded.GetMinEra(mustParsePrefix(t, text)), text)
+	}
+	decoded.Resets[1].Ranges[0].KeptEraCount = 1
+	require.ErrorIs(t, decoded.Verify(&s.network), ErrUnproven)
 }

@@ -21,7 +21,7 @@ type resizing struct {
 
 // isSibling reports whether config is the other half of the split that created this group.
 func (m *membership) isSibling(config *ring.Config) bool {
-	return config.Prefix == m.config.Prefix.Sibling() && config.Era == m.config.Era && !config.IsLoading() &&
+	return config.Prefix == m.config.Prefix.Sibling() && config.GetEras() == m.config.GetEras() && !config.IsLoading() &&
 		slices.Equal(config.SplitEpochs, m.config.SplitEpochs) && !m.network.Resets.IsReplaced(config.Ref)
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 func TestPeerOfAnotherVersionIsReportedWithBothVersions(t *testing.T) {
-	for _, version := range []byte{4, 6} {
+	for _, version := range []byte{4, 5, 7} {
 		n := newTestNetwork(t, 1)
 		client, other := n.addPeer(0), n.addPeer(0)
 		// Like version 4, the peer drops everything but a discovery request.
@@ -27,7 +27,7 @@ func TestPeerOfAnotherVersionIsReportedWithBothVersions(t *testing.T) {
 		require.NoError(t, client.GetVersionError())
 		n.runCall(client, other.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: time.Second})
 		n.RunFor(testRTT)
-		assert.ErrorContains(t, client.GetVersionError(), fmt.Sprintf("uses protocol version %d and this program uses version 5", version))
+		assert.ErrorContains(t, client.GetVersionError(), fmt.Sprintf("uses protocol version %d and this program uses version 6", version))
 		n.RunFor(2 * versionInterval)
 		assert.NoError(t, client.GetVersionError())
 	}

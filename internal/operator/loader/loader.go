@@ -184,7 +184,7 @@ func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
 	ranges = joinRanges(ranges)
 	var listed []ring.ResetRange
 	for _, r := range ranges {
-		listed = append(listed, ring.ResetRange{Prefix: r.prefix, Era: r.era})
+		listed = append(listed, l.buildResetRange(known, r))
 	}
 	list, err := known.Append(l.Network.ID, l.RootKey, l.LoaderKey.ID(), listed, l.Env.WallTime())
 	if err == nil {

@@ -51,7 +51,7 @@ type supply struct {
 func classifyGroup(config *ring.Config, memberCount int, era uint16) supply {
 	s := supply{memberCount: uint8(memberCount), groupSize: uint8(config.Size())}
 	switch {
-	case memberCount == 0 || config.Era < era:
+	case memberCount == 0 || config.GetMinEra() < era:
 	case memberCount >= config.Quorum():
 		s.level = levelQuorum
 	case memberCount >= config.MinPromises():
@@ -127,7 +127,7 @@ func (l *loader) listArchivedRanges(prefix keyspace.Prefix) []archive.Range {
 func (l *loader) isArchived(r plannedRange) bool {
 	var prefixes []keyspace.Prefix
 	for _, archived := range l.listArchivedRanges(r.prefix) {
-		if archived.Era == r.era {
+		if archived.GetMinEra() <= r.era && r.era <= archived.Era {
 			prefixes = append(prefixes, archived.Prefix)
 		}
 	}

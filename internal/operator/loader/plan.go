@@ -73,7 +73,7 @@ func LoadKey(workspace Workspace, newKey *identity.Key) (*identity.Key, error) {
 	return identity.NewKey(seed), err
 }
 
-// plannedRange is a range of a round, and the era of its new groups.
+// plannedRange is a range of a round, and the first era whose records are valid in it.
 type plannedRange struct {
 	prefix keyspace.Prefix
 	era    uint16

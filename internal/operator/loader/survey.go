@@ -270,15 +270,15 @@ func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []planned
 		}
 	}
 	for _, prefix := range keyspace.Partition(s.prefix, boundaries) {
-		r, found := plannedRange{prefix: prefix, era: known.GetEra(prefix)}, supply{}
+		r, found := plannedRange{prefix: prefix, era: known.GetMinEra(prefix)}, supply{}
 		for _, archived := range l.listArchivedRanges(prefix) {
-			r.era = max(r.era, archived.Era)
+			r.era = max(r.era, archived.GetMinEra())
 		}
 		// The sealed members of an unfinished reset are found only after the next one, which interrupts nothing.
 		isUnfinished := known.FindLatest(prefix) != nil
 		if s.route != nil {
 			config := s.route.Config()
-			r.era = max(r.era, config.Era)
+			r.era = max(r.era, config.GetMinEra())
 			found, isUnfinished = classifyGroup(config, s.answerCount, r.era), config.IsLoading()
 		}
 		ranges = append(ranges, r)

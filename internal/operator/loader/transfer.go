@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	maxEra         = 1<<(64-record.EraShift) - 1
 	maxOutcomeSize = 32
 	sealedNote     = "the range serves nothing until a rerun finishes the reset"
 )
@@ -104,7 +103,7 @@ func (t *transfer) sealSources(isLastAttempt bool) {
 func (t *transfer) checkSources(isLastAttempt bool) {
 	required, err := plannedRange{prefix: t.sources.RequiredPrefix, era: t.era}, t.driver.CheckCurrent(t.prefix)
 	for _, source := range t.sources.Groups {
-		required.era = max(required.era, source.Config.Era)
+		required.era = max(required.era, source.Config.GetMinEra())
 	}
 	// Only the newest configurations count, as in the next round. An outdated one would otherwise end every round.
 	hasManyGroups := slices.ContainsFunc(t.plan.partitionByNewest(t.prefix), func(part ring.Part) bool {
@@ -189,8 +188,8 @@ func (t *transfer) checkSupply(isLastAttempt bool) {
 		t.confirmSilence(t.sampleGroup)
 	case t.outcome != OutcomeDiscarded || t.isNewEra:
 		t.sampleGroup()
-	case t.findHighestEra() >= maxEra:
-		t.finishWithError(fmt.Errorf("range %s cannot discard its records: the network has reached era %d", t.prefix, maxEra))
+	case t.findHighestEra() >= record.MaxEra:
+		t.finishWithError(fmt.Errorf("range %s cannot discard its records: the network has reached era %d", t.prefix, record.MaxEra))
 	default:
 		t.confirmSilence(func() {
 			t.finishWithNextRound(plannedRange{prefix: t.prefix, era: t.findHighestEra() + 1, isNewEra: true})
@@ -333,7 +332,7 @@ func (t *transfer) replaceGroup() {
 
 func (t *transfer) finishWithResult() {
 	t.results = append(t.results, Result{
-		Prefix: t.prefix, Era: t.era, Outcome: t.outcome,
+		Prefix: t.prefix, Era: t.route.Config().Era, Outcome: t.outcome,
 		MemberCount: t.supply.memberCount, GroupSize: t.supply.groupSize, RecordCount: t.recordCount,
 	})
 	t.release()

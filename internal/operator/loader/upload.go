@@ -54,7 +54,7 @@ func (t *transfer) startUpload(records []*record.Record, onLoaded func()) {
 }
 
 // isObsolete reports whether no member would serve r.
-func (u *upload) isObsolete(r *record.Record) bool { return !r.IsValidInEra(u.era) }
+func (u *upload) isObsolete(r *record.Record) bool { return !r.IsValidIn(u.route.Config().GetEras()) }
 
 func (u *upload) sendBatches() {
 	for !u.isStopped && u.runningCount < u.window && len(u.pending) > 0 {

@@ -195,7 +195,7 @@ func (v *Replica) storeWrite(membership Membership, request *rpc.Request, write 
 // checkRecords returns VoteSaved if the checks that need no stored record pass.
 func (v *Replica) checkRecords(membership Membership, records []*record.Record) message.VoteStatus {
 	isOutside := func(r *record.Record) bool { return !membership.Config.Prefix.Contains(r.Key()) }
-	isInvalid := func(r *record.Record) bool { return !r.IsValidInEra(membership.Config.Era) }
+	isInvalid := func(r *record.Record) bool { return !r.IsValidIn(membership.Config.GetEras()) }
 	switch {
 	case !membership.Writable && membership.Joint == nil || v.store.Err() != nil || slices.ContainsFunc(records, isOutside):
 		return message.VotePaused

@@ -112,14 +112,14 @@ func (g *signer) setFrozenState(index store.Index) {
 	g.frozen, g.cancelPublication = index, g.handoff.sync.Publish(message.CheckpointRoot{Scope: g.handoff.scope}, index, nil)
 }
 
-// discardKeys removes keys that were never saved in the predecessor's era. The store keeps those of
+// discardKeys removes keys that were never saved in the predecessor's eras. The store keeps those of
 // an earlier era, because it may hold the last copy of a write that was saved before a reset.
 func (g *signer) discardKeys(keys []keyspace.Key) {
 	for _, key := range keys {
 		entry, _ := g.frozen.Lookup(key)
-		isCurrentEra := entry.Version.Era() >= g.handoff.predecessor.Era
+		isValidEra := entry.Version.Era() >= g.handoff.predecessor.GetMinEra()
 		g.setFrozenState(g.frozen.Without(key))
-		if isCurrentEra && g.mayDiscard(key) {
+		if isValidEra && g.mayDiscard(key) {
 			g.handoff.sync.Store.Discard(key)
 		}
 	}

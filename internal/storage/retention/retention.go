@@ -91,7 +91,7 @@ func (c *Collector) checkRange(released releasedRange) {
 			return
 		}
 		c.refresher.refreshIfDue(released, route.Config())
-		if !c.holdsEarlierEra(released.prefix, route.Config().Era) {
+		if !c.holdsEarlierEra(released.prefix, route.Config().GetMinEra()) {
 			CheckServing(c.options.Sync.Transport, route.Config(), func() { c.deleteRange(released.prefix) })
 		}
 	})

@@ -115,7 +115,7 @@ var campaignMutations = []mutation{
 	},
 	{
 		"reset_drops_promises", "internal/operator/loader/upload.go",
-		[]string{"return !r.IsValidInEra(u.era)", "return r.Role != record.RoleRecord"}, "a promise from before|a fence from before|promise lost|fence lost",
+		[]string{"return !r.IsValidIn(u.route.Config().GetEras())", "return r.Role != record.RoleRecord"}, "a promise from before|a fence from before|promise lost|fence lost",
 	},
 	{
 		"sealed_member_keeps_voting", "internal/membership/group/reset_seal.go",
