@@ -18,7 +18,7 @@ import (
 // Limits of an account.
 const (
 	MaxDevices = record.MaxDevices
-	// MaxAccountNames limits the names, deleted ones included, that are first written between two changes of the devices.
+	// MaxAccountNames is the number of new names, deleted ones included, that each change of the devices allows.
 	MaxAccountNames = record.MaxAccountNames
 )
 
@@ -67,6 +67,7 @@ func (c *Client) changeAccount(ctx context.Context, operation string, root *Key,
 	var devices []identity.ID
 	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		change.Root, change.Timeout, change.OnAttempt = (*identity.Key)(root), options.Timeout, options.OnAttempt
+		change.CheckCancelled = options.CheckCancelled
 		return c.getAccounts(n).Apply(change, func(saved []identity.ID, err error) {
 			devices = saved
 			onDone(err)

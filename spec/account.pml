@@ -7,6 +7,9 @@
  *
  * Checked, for calls that begin after the revocation is saved: no read returns the laptop's record, no write of the laptop
  * is saved, and a saved write of the phone is what later reads return.
+ *
+ * With DELETION, the root key then deletes the account, and members drop the name. A read may still return the phone's
+ * record or the deletion. account_change.pml has overlapping changes and unsaved control records.
  */
 #define HONEST_COUNT 3
 #define HAS(set, index) (((set) >> (index)) & 1)
@@ -23,6 +26,12 @@
 byte controls[HONEST_COUNT], versions[HONEST_COUNT];
 byte signed_control, signed_versions;
 bool is_revocation_saved, is_phone_saved;
+#define DELETED 4
+#ifdef WEAK_DROPPED_NAME_IS_ABSENT
+#define VOTE (versions[m] == DELETED -> 0 : versions[m])
+#else
+#define VOTE versions[m]
+#endif
 
 inline merge_signed(target) {
 	if
@@ -93,6 +102,14 @@ active proctype phone() {
 	is_phone_saved = true
 }
 
+#ifdef DELETION
+active proctype deleter() {
+	byte m, voters;
+	is_phone_saved;
+	ASK_QUORUM(versions[m] = DELETED)
+}
+#endif
+
 active proctype reader() {
 	byte m, voters, version, control;
 	bool is_late, is_after_phone;
@@ -107,10 +124,10 @@ active proctype reader() {
 #else
 	/* An early read of the control record is the worst case. */
 	ASK_QUORUM(control = MAX(control, controls[m]));
-	ASK_QUORUM(version = MAX(version, versions[m]));
+	ASK_QUORUM(version = MAX(version, VOTE));
 #endif
 	/* The faulty member attaches any record that is not older. */
 	merge_signed(version);
-	assert(!is_after_phone || version == OLD_PHONE || version == NEW_PHONE);
+	assert(!is_after_phone || version == OLD_PHONE || version == NEW_PHONE || version == DELETED);
 	assert(!is_late || version != LAPTOP || control == 1)
 }

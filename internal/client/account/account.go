@@ -41,6 +41,8 @@ type Change struct {
 	Timeout        time.Duration
 	// OnAttempt, if set, receives each control record before it leaves the client.
 	OnAttempt func(*record.Record)
+	// CheckCancelled is that of lookup.WriteOptions.
+	CheckCancelled func() error
 }
 
 // change is the operation of Apply.
@@ -52,7 +54,8 @@ type change struct {
 	deadline   time.Duration
 	onDone     func([]identity.ID, error)
 	cancelStep env.Cancel
-	isSent     bool
+	// sentGeneration is that of the first control record that has left the client, or zero.
+	sentGeneration uint64
 }
 
 // Apply saves a control record with options, and passes its devices to onDone. It loses no concurrent change. It writes even
@@ -69,7 +72,7 @@ func (o *change) getRemainingTime() time.Duration {
 }
 
 func (o *change) fail(err error) {
-	if o.isSent && !errors.Is(err, lookup.ErrOutcomeUnknown) {
+	if o.sentGeneration != 0 && !errors.Is(err, lookup.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w; %w", err, lookup.ErrOutcomeUnknown)
 	}
 	o.onDone(nil, err)
@@ -112,6 +115,10 @@ func (o *change) buildValue(base *record.Record, sequence uint64) (value record.
 	if base != nil {
 		value = base.DecodeAccountControl()
 	}
+	if o.mayBeUndone(value) {
+		return value, fmt.Errorf("%w: a concurrent change of the devices may have undone this one", lookup.ErrUnavailable)
+	}
+	value.IsSaved, value.FirstUnsavedGeneration = false, cmp.Or(value.FirstUnsavedGeneration, generation)
 	for _, id := range o.Added {
 		if record.IsAccount(id) || id.HasSmallOrder() {
 			return value, fmt.Errorf("%w: device %s is not the public key of a secret one", record.ErrInvalid, id)
@@ -131,6 +138,16 @@ func (o *change) buildValue(base *record.Record, sequence uint64) (value record.
 	return value, nil
 }
 
+// mayBeUndone reports whether base can result from an earlier attempt of o and a later, opposite change. Another attempt
+// would then apply o twice.
+func (o *change) mayBeUndone(base record.AccountControl) bool {
+	isRevokedSince := func(id identity.ID) bool { return base.FindDevice(id) < 0 && base.MinGeneration > o.sentGeneration }
+	isAddedSince := func(device record.Device) bool {
+		return slices.Contains(o.Revoked, device.ID) && device.FirstGeneration > o.sentGeneration
+	}
+	return o.sentGeneration != 0 && (slices.ContainsFunc(o.Added, isRevokedSince) || slices.ContainsFunc(base.Devices, isAddedSince))
+}
+
 func (o *change) write(base *record.Record, sequence uint64, isConditional bool) {
 	var signed *record.Record
 	value, err := o.buildValue(base, sequence)
@@ -141,9 +158,9 @@ func (o *change) write(base *record.Record, sequence uint64, isConditional bool)
 		o.fail(err)
 		return
 	}
-	options := lookup.WriteOptions{Timeout: o.getRemainingTime()}
+	options := lookup.WriteOptions{Timeout: o.getRemainingTime(), CheckCancelled: o.CheckCancelled}
 	options.OnAttempt = func(sent *record.Record) {
-		o.isSent = true
+		o.sentGeneration = cmp.Or(o.sentGeneration, record.GetControlGeneration(sequence))
 		if o.OnAttempt != nil {
 			o.OnAttempt(sent)
 		}
@@ -159,11 +176,29 @@ func (o *change) write(base *record.Record, sequence uint64, isConditional bool)
 	o.cancelStep = o.Lookup.Write([]*record.Record{signed}, options, func(err error) {
 		switch {
 		case err == nil:
-			o.onDone(listDevices(value), nil)
+			o.markSaved(value, sequence)
 		case errors.Is(err, errConflict) || errors.Is(err, lookup.ErrSuperseded):
 			o.cancelStep = o.Env.After(time.Duration(o.Env.Random().Int64N(int64(time.Second/2))), o.read)
 		default:
 			o.fail(err)
+		}
+	})
+}
+
+// markSaved tells the devices that the control record with value and sequence is saved. They could not find that out after
+// a later change has left its fence.
+func (o *change) markSaved(value record.AccountControl, sequence uint64) {
+	value.IsSaved, value.FirstUnsavedGeneration = true, 0
+	marked, err := record.SignAccountControl(o.NetworkID, o.Root, sequence, value)
+	if err != nil {
+		o.fail(err)
+		return
+	}
+	o.cancelStep = o.Lookup.StoreControl(marked, o.getRemainingTime(), func(_ bool, err error) {
+		if err != nil {
+			o.fail(err)
+		} else {
+			o.onDone(listDevices(value), nil)
 		}
 	})
 }

@@ -39,11 +39,12 @@ func (c *Client) GetHighest(key keyspace.Key, timeout time.Duration, onDone func
 // checkSigner returns found, the result for a name of an account, unless control excludes it.
 func checkSigner(found, control GetResult) GetResult {
 	switch {
-	case control.Err == nil && control.Record != nil && control.Record.Kind == record.KindRevocation:
+	case control.Record.IsAccountDeletion() || found.Record.IsAccountDeletion():
 		return GetResult{Err: ErrAccountDeleted}
-	case found.Record == nil:
+	case found.Err != nil:
 	case control.Err != nil:
 		return control
+	case found.Record == nil:
 	case control.Record != nil && found.Record.IsRevokedBy(control.Record):
 		err := fmt.Errorf("%w: %w: device %s has signed the latest version; write the name again", ErrUnavailable, ErrSignerRevoked,
 			found.Record.Certificate.Device)
@@ -90,7 +91,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 		case control != nil:
 			onDone(checkSigner(*found, *control))
 		case cancelControl != nil:
-		case result.Record != nil && result.Record.IsSignedByDevice():
+		case result.Record != nil && result.Record.Certificate != nil && !record.IsControlKey(key):
 			readControl()
 		default:
 			onDone(result)
@@ -175,13 +176,17 @@ func (w *accountWatch) deliver(result GetResult) {
 func (q *putQueue) startInAccount() {
 	control := q.client.cache.getRecord(record.MaskItem(q.key))
 	if control != nil && q.certify(control) == nil {
-		q.running.start()
-		return
+		q.startUnderSaved(control)
+	} else {
+		q.startUnderCurrent()
 	}
+}
+
+func (q *putQueue) startUnderCurrent() {
 	q.readControl(func(control *record.Record) {
 		err := q.certify(control)
 		if err == nil {
-			q.running.start()
+			q.startUnderSaved(control)
 			return
 		}
 		q.checked = q.running
@@ -227,7 +232,7 @@ func (q *putQueue) certify(control *record.Record) error {
 // does. The puts start again if the account has a later generation, unless their record is sent.
 func (q *putQueue) handleOutdatedCertificate(err error) bool {
 	w := q.running
-	isRefusal := errors.Is(err, ErrSuperseded) || errors.Is(err, record.ErrInvalid)
+	isRefusal := errors.Is(err, ErrSuperseded) || errors.Is(err, record.ErrInvalid) || errors.Is(err, ErrQuota)
 	if !w.last.isInAccount() || !isRefusal || q.checked == w {
 		return false
 	}
@@ -235,8 +240,10 @@ func (q *putQueue) handleOutdatedCertificate(err error) bool {
 	w.stop(false)
 	q.readControl(func(control *record.Record) {
 		switch {
-		case control == nil || control.Kind != record.KindRevocation && record.GetControlGeneration(control.Sequence) <= q.generation:
+		case control == nil:
 			q.finishWrite(err)
+		case control.Kind != record.KindRevocation && record.GetControlGeneration(control.Sequence) <= q.generation:
+			q.finishWrite(cmp.Or(q.certify(control), err))
 		case w.isSent:
 			q.finishWrite(cmp.Or(q.certify(control), fmt.Errorf("%w: the devices of the account changed during the write", ErrUnavailable)))
 		default:

@@ -34,6 +34,7 @@ import (
 	"pollen.example/pollen/internal/client/watch"
 	"pollen.example/pollen/internal/client/writequeue"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/fanout"
 	"pollen.example/pollen/internal/network/routing"
@@ -81,6 +82,8 @@ type Client struct {
 	// ownSequences holds the latest sequence that the client has chosen for each key.
 	ownSequences *lru.Cache[keyspace.Key, uint64]
 	losses       *lru.Cache[keyspace.Key, losses]
+	// storedControls holds the result of StoreControl for the version of each control record.
+	storedControls *lru.Cache[record.Version, bool]
 	// promiseSalt tells the fences of this client from those of another with an equal record. It is drawn at its first use.
 	promiseSalt      uint64
 	latestTimeSample timeSample
@@ -97,7 +100,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		aggregation: aggregation.NewClient(e, t, network, router),
 		windows:     readwindow.NewSet(e, t, router), writes: writequeue.New(e, t, router.Find),
 		ownSequences: lru.New[keyspace.Key, uint64](maxOwnSequences), losses: lru.New[keyspace.Key, losses](maxContendedKeys), puts: map[keyspace.Key]*putQueue{},
-		latestReads: map[keyspace.Key]*read{},
+		latestReads: map[keyspace.Key]*read{}, storedControls: lru.New[record.Version, bool](maxStoredControls),
 	}
 	c.timeQueries.client = c
 	c.collector = collection.New(e, t, network.ID, router, c.windows)

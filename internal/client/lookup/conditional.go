@@ -91,7 +91,7 @@ func (w *keyWrite) checkBase(base GetResult, highest *record.Record) {
 	if isNew && !areFencesSucceeding && state.retryCount > 0 {
 		state.deferralCount++
 	}
-	defers, extraStep := areFencesSucceeding || state.deferralCount < maxDeferralCount, uint64(0)
+	defers, extraStep := areFencesSucceeding || state.deferralCount < maxDeferralCount || w.last.draft.IsAccountControl(), uint64(0)
 	if !defers {
 		extraStep = min(uint64(firstForcedStep)<<min(state.deferralCount-maxDeferralCount, 8), maxForcedStep)
 	}
@@ -111,6 +111,10 @@ func (w *keyWrite) checkBase(base GetResult, highest *record.Record) {
 // call of this client may have stored that.
 func (w *keyWrite) isSuperseded(base, highest *record.Record) bool {
 	own := &w.last.draft
+	if own.IsAccountControl() {
+		// Its sequence is a generation, for which no second record may certify devices. So its fence always yields, too.
+		return own.Sequence <= getVersion(highest).Sequence
+	}
 	order := own.Version().Compare(getVersion(highest))
 	isForeignFence := order == 0 && highest.Role == record.RoleFence &&
 		highest.Signature != w.client.buildPromise(own, record.RoleFence).Signature

@@ -184,7 +184,7 @@ func newFullError(first *record.Record, config *ring.Config) error {
 	if first.IsInInbox() {
 		cause = "the inbox is full, or "
 	} else if first.IsSignedByDevice() {
-		cause = fmt.Sprintf("the account has %d new names since the last change of its devices, or ", record.MaxAccountNames)
+		cause = fmt.Sprintf("the account has used the %d names that each change of its devices allows, or ", record.MaxAccountNames)
 	}
 	return fmt.Errorf("%w: %srange %s is at its storage cap", ErrQuota, cause, config.Prefix)
 }

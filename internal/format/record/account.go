@@ -18,7 +18,7 @@ import (
 // Limits of an account.
 const (
 	MaxDevices = 32
-	// MaxAccountNames limits the names, deleted ones included, that are written in one generation.
+	// MaxAccountNames is the number of new names, deleted ones included, that each generation allows.
 	MaxAccountNames = 1024
 	// GenerationShift is the position of the generation, with its era, in the sequence of a device's record. So a
 	// device cannot outrank the records of a later generation.
@@ -93,12 +93,29 @@ type AccountControl struct {
 	// MinGeneration is that of the latest revocation. Members refuse the writes of earlier ones.
 	MinGeneration uint64
 	Devices       []Device
+	// IsSaved marks the copy of a control record that the root key signs once the original is saved. It has the same
+	// sequence and a higher hash. Every higher control record then has its changes. spec/account_change.pml is the model.
+	IsSaved bool
+	// FirstUnsavedGeneration is that of the oldest change in this record that may not be saved, or zero.
+	FirstUnsavedGeneration uint64
+	// nonce selects the top bit of the record hash.
+	nonce uint64
 }
 
 // Code implements wire.Value.
 func (a *AccountControl) Code(c *wire.Codec) {
 	wire.Uint(c, &a.MinGeneration)
 	wire.Slice(c, &a.Devices, MaxDevices)
+	if c.HasMore() {
+		c.Flags(&a.IsSaved)
+		wire.Uint(c, &a.FirstUnsavedGeneration)
+		wire.Uint(c, &a.nonce)
+	}
+}
+
+// IsAdditionSaved reports whether a saved control record is known to list device, which is one of Devices.
+func (a *AccountControl) IsAdditionSaved(device Device) bool {
+	return a.FirstUnsavedGeneration == 0 || device.FirstGeneration < a.FirstUnsavedGeneration
 }
 
 // FindDevice returns the index of id in Devices, or -1.
@@ -117,14 +134,26 @@ func GetControlGeneration(sequence uint64) uint64 {
 func SignAccountControl(networkID [32]byte, root *identity.Key, sequence uint64, control AccountControl) (*Record, error) {
 	draft := Record{Kind: KindRevocation, Owner: DeriveAccount(root.ID()), Sequence: sequence}
 	draft.Certificate = &Certificate{Root: root.ID(), Device: root.ID()}
-	if sequence != RevocationSequence {
-		control.Devices = slices.Clone(control.Devices)
-		for index, device := range control.Devices {
-			control.Devices[index].Signature = root.Sign(buildCertificateMessage(networkID, device.ID, GetControlGeneration(sequence)))
-		}
-		draft.Kind, draft.Value = KindValue, wire.Encode(&control)
+	if sequence == RevocationSequence {
+		return Sign(draft, networkID, root)
 	}
-	return Sign(draft, networkID, root)
+	control.Devices = slices.Clone(control.Devices)
+	for index, device := range control.Devices {
+		control.Devices[index].Signature = root.Sign(buildCertificateMessage(networkID, device.ID, GetControlGeneration(sequence)))
+	}
+	draft.Kind = KindValue
+	return SignWithHashBit(draft, networkID, root, control.IsSaved, func(attempt uint64) wire.Value {
+		control.nonce = attempt
+		return &control
+	})
+}
+
+// IsAccountControl reports whether r is the control record of an account, or the promise of one.
+func (r *Record) IsAccountControl() bool { return r.Certificate != nil && r.Name == "" }
+
+// IsAccountDeletion reports whether r, which may be nil, is the final control record of an account.
+func (r *Record) IsAccountDeletion() bool {
+	return r != nil && r.IsAccountControl() && r.Kind == KindRevocation
 }
 
 // DecodeAccountControl returns the value of r, the valid control record of an account. That of a deletion has no devices.
@@ -140,6 +169,7 @@ func (r *Record) IsSignedByDevice() bool { return r.Certificate != nil && r.Name
 func (r *Record) GetGeneration() uint64 { return r.Sequence >> GenerationShift }
 
 // IsRevokedBy reports whether control, the control record of the account of r, excludes the device that has signed r.
+// Members and readers both apply it.
 func (r *Record) IsRevokedBy(control *Record) bool {
 	if control.Kind != KindRevocation && r.GetGeneration() > GetControlGeneration(control.Sequence) {
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/wire"
 )
 
 // A collection, which is an inbox or an account, is a control record and a set of items in one range. An item's key is
@@ -65,6 +66,18 @@ func IsChange(key keyspace.Key, vote, known Version) bool {
 
 func deriveControlKey(owner identity.ID, marker byte, name string) keyspace.Key {
 	return MaskItem(sha256.Sum256(append(append(owner[:], marker), name...)))
+}
+
+// SignWithHashBit signs draft, a control record, with the first result of buildValue for which the top bit of the record
+// hash equals isHigh. Hashes order the records of one sequence, so a high one outranks every low one.
+func SignWithHashBit(draft Record, networkID [32]byte, key *identity.Key, isHigh bool, buildValue func(attempt uint64) wire.Value) (*Record, error) {
+	for attempt := uint64(0); ; attempt++ {
+		draft.Value = wire.Encode(buildValue(attempt))
+		signed, err := Sign(draft, networkID, key)
+		if err != nil || signed.Version().Hash[0] >= 0x80 == isHigh {
+			return signed, err
+		}
+	}
 }
 
 // Item is the key and the version of one record of a collection.

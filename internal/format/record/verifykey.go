@@ -6,9 +6,9 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 )
 
-// VerifyForKey checks that r is an authentic record of key.
+// VerifyForKey checks that r is an authentic record of key. The deletion of an account is the final version of its names.
 func (r *Record) VerifyForKey(networkID [32]byte, key keyspace.Key) error {
-	if r.Key() != key {
+	if r.Key() != key && (!r.IsAccountDeletion() || !IsCoveredBy(key, r.Key())) {
 		return fmt.Errorf("%w: record belongs to key %.8s, expected %.8s", ErrInvalid, r.Key(), key)
 	}
 	return r.Verify(networkID)

@@ -9,20 +9,26 @@ import (
 func (v *Replica) checkDeviceRecord(r *record.Record) message.VoteStatus {
 	key := r.NameKey()
 	control := v.loadRecord(record.MaskItem(key))
-	if control != nil && (control.Kind == record.KindRevocation || r.GetGeneration() < control.DecodeAccountControl().MinGeneration) {
+	if control != nil && (r.IsRevokedBy(control) || r.GetGeneration() < control.DecodeAccountControl().MinGeneration) {
 		return message.VoteInvalid
 	}
 	if v.findRegisters(key) != (registers{}) {
 		return message.VoteSaved
 	}
-	// Earlier generations do not count, so a revoked device cannot have filled the account.
-	names := map[record.ItemID]bool{}
+	names, currentNames := map[record.ItemID]bool{}, map[record.ItemID]bool{}
 	for entry := range v.store.Entries(key.Prefix(record.SharedKeyBits)) {
-		if record.IsCoveredBy(entry.Key, record.MaskItem(key)) && entry.Version.Sequence>>record.GenerationShift >= r.GetGeneration() {
-			names[record.GetItemID(entry.Key)] = true
+		if !record.IsCoveredBy(entry.Key, record.MaskItem(key)) {
+			continue
+		}
+		names[record.GetItemID(entry.Key)] = true
+		if entry.Version.Sequence>>record.GenerationShift >= r.GetGeneration() {
+			currentNames[record.GetItemID(entry.Key)] = true
 		}
 	}
-	if len(names) >= record.MaxAccountNames {
+	// A store does not tell a new name from a rewritten one, so the allowances of all generations add up. A revoked device
+	// can have exceeded that sum, and so a generation with few names has space in any case.
+	totalAllowance := int(r.GetGeneration()&record.MaxRevision) * record.MaxAccountNames
+	if len(names) >= totalAllowance && len(currentNames) >= record.MaxAccountNames {
 		return message.VoteFull
 	}
 	return message.VoteSaved

@@ -38,12 +38,18 @@ func newListingCache() listingCache {
 	}
 }
 
-// findEntry returns the entry on which a read of key votes. That of a listing key has the key of the control record.
+// findEntry returns the entry on which a read of key votes. That of a listing key has the key of the control record. A name
+// that the deletion of its account has dropped gets the entry of that deletion: a vote for "absent" would confirm any record.
 func (v *Replica) findEntry(key keyspace.Key) store.Entry {
 	if record.IsListingKey(key) {
 		return store.Entry{Key: record.MaskItem(key), Version: v.computeListingVersion(key)}
 	}
-	entry, _ := v.store.Lookup(key)
+	entry, found := v.store.Lookup(key)
+	if controlKey := record.MaskItem(key); !found && record.IsCoveredBy(key, controlKey) {
+		if control, _ := v.store.Lookup(controlKey); control.Version.IsRevocation() {
+			return control
+		}
+	}
 	return entry
 }
 
