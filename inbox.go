@@ -104,14 +104,15 @@ func (c *Client) IssueTicket(key *Key, name, label string) Ticket {
 }
 
 // CreateInbox saves the inbox name of key, to which anyone can append. An existing inbox keeps its entries and gets the
-// limits, of which there may be one, unless those could not list its entries: that gives ErrQuota. Inboxes and records do not share their names.
+// limits, of which there may be one. After an error it can have them only if the error matches ErrOutcomeUnknown, and they never
+// replace those of a later call. Inboxes and records do not share their names.
 func (c *Client) CreateInbox(ctx context.Context, key *Key, name string, limits ...InboxLimits) error {
 	converted, err := cmp.Or(limits...).toInternal()
 	if err != nil {
 		return wrapError("create inbox", Address{key.Owner(), name}, err)
 	}
-	return c.changeInbox(ctx, "create inbox", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
-		return inboxes.Create((*identity.Key)(key), name, converted, timeout, onDone)
+	return c.changeInbox(ctx, "create inbox", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return n.Inboxes.Create((*identity.Key)(key), name, converted, options, onDone)
 	})
 }
 
@@ -147,14 +148,14 @@ func (c *Client) ListEntries(ctx context.Context, address Address) ([]Entry, err
 }
 
 // AcknowledgeEntries removes entries from the inbox name of key, so that no later listing has them, and frees their capacity.
-// After an error some may be removed. It is safe to repeat.
+// After ErrOutcomeUnknown some may be removed. It is safe to repeat.
 func (c *Client) AcknowledgeEntries(ctx context.Context, key *Key, name string, ids ...EntryID) error {
 	converted := make([]record.ItemID, len(ids))
 	for index, id := range ids {
 		converted[index] = record.ItemID(id)
 	}
-	return c.changeInbox(ctx, "acknowledge entries of", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
-		return inboxes.Acknowledge((*identity.Key)(key), name, converted, timeout, onDone)
+	return c.changeInbox(ctx, "acknowledge entries of", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return n.Inboxes.Acknowledge((*identity.Key)(key), name, converted, options, onDone)
 	})
 }
 
@@ -180,10 +181,10 @@ func (c *Client) ReceiveEntries(ctx context.Context, key *Key, name string, hand
 
 // DiscardOverflow removes, unread, entries of the senders whose flood makes the listings of the inbox name of key incomplete:
 // of all strangers, honest ones too, or of all holders of a ticket. That includes entries that were saved before or during the
-// call. It keeps all other entries, and is safe to repeat.
+// call. It keeps all other entries, and is safe to repeat. A higher capacity completes the listing of a smaller flood without loss.
 func (c *Client) DiscardOverflow(ctx context.Context, key *Key, name string) error {
-	return c.changeInbox(ctx, "discard overflow of", key, name, func(inboxes *inbox.Client, timeout time.Duration, onDone func(error)) env.Cancel {
-		return inboxes.DiscardOverflow((*identity.Key)(key), name, timeout, onDone)
+	return c.changeInbox(ctx, "discard overflow of", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+		return n.Inboxes.DiscardOverflow((*identity.Key)(key), name, options, onDone)
 	})
 }
 
@@ -234,11 +235,12 @@ func convertEntries(entries []inbox.Entry, err error) []Entry {
 }
 
 // changeInbox runs start, an operation of the owner of the inbox name.
-func (c *Client) changeInbox(
-	ctx context.Context, operation string, owner *Key, name string, start func(*inbox.Client, time.Duration, func(error)) env.Cancel,
-) error {
-	_, err := awaitAt(ctx, c, operation, Address{owner.Owner(), name}, func(n *node.Node, timeout time.Duration, finish func(any, error)) env.Cancel {
-		return start(n.Inboxes, timeout, func(err error) { finish(nil, err) })
-	})
+func (c *Client) changeInbox(ctx context.Context, operation string, owner *Key, name string, start writeStarter) error {
+	address := Address{owner.Owner(), name}
+	err := record.ValidateName(name)
+	if err != nil {
+		return wrapError(operation, address, err)
+	}
+	_, err = c.startWrite(ctx, operation, address, lookup.WriteOptions{}, start).Saved()
 	return err
 }

@@ -71,12 +71,7 @@ func (o *change) getRemainingTime() time.Duration {
 	return max(o.deadline-o.Env.Now(), time.Nanosecond)
 }
 
-func (o *change) fail(err error) {
-	if o.sentGeneration != 0 && !errors.Is(err, lookup.ErrOutcomeUnknown) {
-		err = fmt.Errorf("%w; %w", err, lookup.ErrOutcomeUnknown)
-	}
-	o.onDone(nil, err)
-}
+func (o *change) fail(err error) { o.onDone(nil, lookup.AddOutcome(err, o.sentGeneration != 0)) }
 
 func (o *change) read() {
 	o.cancelStep = o.Lookup.Get(o.key, lookup.GetOptions{Timeout: o.getRemainingTime()}, func(base lookup.GetResult) {

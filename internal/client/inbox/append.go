@@ -80,10 +80,7 @@ func (c *Client) Append(options Append, onDone func(record.ItemID, error)) env.C
 }
 
 func (a *appender) fail(err error) {
-	if errors.Is(a.refusal, lookup.ErrOutcomeUnknown) && !errors.Is(err, lookup.ErrOutcomeUnknown) {
-		err = fmt.Errorf("%w; %w", err, lookup.ErrOutcomeUnknown)
-	}
-	a.onDone(record.ItemID{}, err)
+	a.onDone(record.ItemID{}, lookup.AddOutcome(err, errors.Is(a.refusal, lookup.ErrOutcomeUnknown)))
 }
 
 func (a *appender) refreshControl(onDone func(lookup.GetResult)) env.Cancel {

@@ -93,7 +93,7 @@ func TestMergedFloodDelaysNoOtherSender(t *testing.T) {
 		require.NotContains(t, collectIDs(entries), acknowledged)
 		require.NotContains(t, collectIDs(entries), flood[0])
 
-		require.NoError(t, static.Await(f.Cluster, func(onDone func(error)) { f.owner.DiscardOverflow(f.Owner, inboxName, 0, onDone) }))
+		require.NoError(t, static.Await(f.Cluster, func(onDone func(error)) { f.owner.DiscardOverflow(f.Owner, inboxName, lookup.WriteOptions{}, onDone) }))
 		require.Equal(t, []record.ItemID{kept}, f.listIDs())
 	}
 }
@@ -113,7 +113,9 @@ func TestAcknowledgementsOfAFloodAreLimited(t *testing.T) {
 	f := startFixture(t, 4, testLimits)
 	flood := f.storeEntries(f.members, f.signEntries(nil, 3, 0, 5000))
 	ids := slices.Concat(flood[:4100], []record.ItemID{f.appendWithTicket("contact")})
-	err := static.Await(f.Cluster, func(onDone func(error)) { f.owner.Acknowledge(f.Owner, inboxName, ids, 5*time.Minute, onDone) })
+	err := static.Await(f.Cluster, func(onDone func(error)) {
+		f.owner.Acknowledge(f.Owner, inboxName, ids, lookup.WriteOptions{Timeout: 5 * time.Minute}, onDone)
+	})
 	require.ErrorIs(t, err, lookup.ErrQuota)
 	entries, _ := f.tryList(f.addClient())
 	require.NotEmpty(t, entries)
@@ -201,6 +203,10 @@ func TestAcknowledgedEntryThatItsSenderSignsAgainNeedsCapacity(t *testing.T) {
 func TestAcknowledgementsThatNoRotationFreesCauseNone(t *testing.T) {
 	f := startFixture(t, 4, testLimits)
 	ids := f.storeEntries(f.members, f.signEntries(nil, 1<<40, 0, 40))
+	for _, id := range ids {
+		sequence := record.BuildInboxSequence(1<<40, record.StateAcknowledged)
+		f.StoreRecord(f.Sign(record.Record{Kind: record.KindAcknowledgement, Owner: f.Owner.ID(), Name: inboxName, Sequence: sequence, Value: id[:]}), f.members)
+	}
 	f.RunFor(10 * time.Second)
 	f.acknowledge(ids...)
 	require.EqualValues(t, 1, f.getFloor())
@@ -245,7 +251,7 @@ func TestConcurrentRotationDoesNotUndoNewLimits(t *testing.T) {
 		}
 		previous := limits
 		limits.TicketCapacity++
-		other.Acknowledge(f.Owner, inboxName, unknown, 0, func(err error) { require.NoError(t, err) })
+		other.Acknowledge(f.Owner, inboxName, unknown, lookup.WriteOptions{}, func(err error) { require.NoError(t, err) })
 		f.RunFor(time.Second)
 		rotated := delayed
 		require.Equal(t, previous, rotated.DecodeInboxControl().InboxLimits)
@@ -264,10 +270,8 @@ func TestLowerCapacityMakesNoListingIncomplete(t *testing.T) {
 	limits.StrangerCapacity = 1024
 	f := startFixture(t, 4, limits)
 	ids := f.storeEntries(f.members, f.signEntries(nil, 3, 0, 600))
-	err := f.create(testLimits)
-	require.ElementsMatch(t, ids, f.listIDs())
-	require.ErrorIs(t, err, lookup.ErrQuota)
-	f.acknowledge(ids[:88]...)
 	require.NoError(t, f.create(testLimits))
-	require.ElementsMatch(t, ids[88:], f.listIDs())
+	require.ElementsMatch(t, ids, f.listIDs())
+	f.rotate(1)
+	require.ElementsMatch(t, ids, f.listIDs())
 }

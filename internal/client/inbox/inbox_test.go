@@ -60,7 +60,7 @@ func (f *fixture) addClient() *inbox.Client {
 func (f *fixture) getKey() keyspace.Key { return record.DeriveInboxKey(f.Owner.ID(), inboxName) }
 
 func (f *fixture) create(limits record.InboxLimits) error {
-	return static.Await(f.Cluster, func(onDone func(error)) { f.owner.Create(f.Owner, inboxName, limits, 0, onDone) })
+	return static.Await(f.Cluster, func(onDone func(error)) { f.owner.Create(f.Owner, inboxName, limits, lookup.WriteOptions{}, onDone) })
 }
 
 func (f *fixture) tryAppend(sender *inbox.Client, ticket *record.Ticket, value string) (id record.ItemID, err error) {
@@ -84,7 +84,7 @@ func (f *fixture) appendEntries(sender *inbox.Client, count int) (ids []record.I
 }
 
 func (f *fixture) acknowledge(ids ...record.ItemID) {
-	require.NoError(f.T, static.Await(f.Cluster, func(onDone func(error)) { f.owner.Acknowledge(f.Owner, inboxName, ids, 0, onDone) }))
+	require.NoError(f.T, static.Await(f.Cluster, func(onDone func(error)) { f.owner.Acknowledge(f.Owner, inboxName, ids, lookup.WriteOptions{}, onDone) }))
 }
 
 func (f *fixture) tryList(reader *inbox.Client) (entries []inbox.Entry, err error) {

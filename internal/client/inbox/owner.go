@@ -39,67 +39,64 @@ var DefaultLimits = record.InboxLimits{StrangerCapacity: 256, TicketCapacity: 64
 type ownerOperation struct {
 	*operation
 
-	key *identity.Key
+	key     *identity.Key
+	options lookup.WriteOptions
+	// isSent says that a record with the effect of the call has left the client.
+	isSent bool
 	// discardsOverflow lets a rotation drop the entries of the senders that have exceeded their capacity.
 	discardsOverflow bool
 }
 
-// Create saves the inbox with limits, which must be valid. An existing one keeps its entries.
-func (c *Client) Create(owner *identity.Key, name string, limits record.InboxLimits, timeout time.Duration, onDone func(error)) env.Cancel {
-	o := ownerOperation{operation: c.newOperation(owner.ID(), name, timeout), key: owner}
-	o.create(limits, onDone)
-	return o.stop
+// newOwnerOperation uses the Timeout, CheckCancelled and OnAttempt of options.
+func (c *Client) newOwnerOperation(owner *identity.Key, name string, options lookup.WriteOptions) *ownerOperation {
+	return &ownerOperation{operation: c.newOperation(owner.ID(), name, options.Timeout), key: owner, options: options}
 }
 
-// create repeats until it finds limits, because the control record of another device may have the same floor.
-func (o ownerOperation) create(limits record.InboxLimits, onDone func(error)) {
-	repeat := func(err error) {
-		if err != nil && !errors.Is(err, record.ErrInvalid) {
-			onDone(err)
-		} else {
-			o.create(limits, onDone)
-		}
+// withOutcome returns onDone, with lookup.ErrOutcomeUnknown in the error of any step after writeEffect.
+func (o *ownerOperation) withOutcome(onDone func(error)) func(error) {
+	return func(err error) { onDone(lookup.AddOutcome(err, o.isSent)) }
+}
+
+// writeEffect is write for the records by which the call takes effect. A control record that is sent after the caller has
+// given up could outrank its later calls.
+func (o *ownerOperation) writeEffect(control *record.Record, records []*record.Record, onDone func(error)) {
+	if o.options.CheckCancelled != nil && o.options.CheckCancelled() != nil {
+		o.cancelStep = o.Env.After(0, func() { onDone(o.options.CheckCancelled()) })
+		return
 	}
-	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) {
-		switch {
-		case errors.Is(err, lookup.ErrNotFound) || errors.Is(err, lookup.ErrReopened):
-			eraFloor, _ := record.SplitInboxSequence(uint64(listing.Eras.Current) << record.EraShift)
-			o.write(o.signControl(eraFloor+1, limits, true), nil, repeat)
-		case !hasItems(err):
-			onDone(err)
-		case listing.GetControl().Record.DecodeInboxControl().InboxLimits == limits:
-			o.write(listing.GetControl().Record, nil, onDone)
-		case o.isOverfull(listing, limits):
-			onDone(fmt.Errorf("%w: the inbox has too many entries to be listed with capacities of %d for strangers and %d for a ticket: acknowledge some first",
-				lookup.ErrQuota, limits.StrangerCapacity, limits.TicketCapacity))
-		default:
-			o.rotate(listing.GetControl().Record, limits, repeat)
+	o.isSent = true
+	if o.options.OnAttempt != nil {
+		o.options.OnAttempt(control)
+	}
+	o.write(control, records, onDone)
+}
+
+// writeControl passes control to onDone if it is saved, and else nil.
+func (o *ownerOperation) writeControl(control *record.Record, onDone func(saved *record.Record, err error)) {
+	o.writeEffect(control, nil, func(err error) {
+		if err != nil {
+			onDone(nil, err)
+		} else {
+			onDone(control, nil)
 		}
 	})
 }
 
-// isOverfull reports whether members would omit entries of listing under limits, which no rotation could then change back.
-func (o ownerOperation) isOverfull(listing *quorum.Listing, limits record.InboxLimits) bool {
-	control := o.signControl(getGeneration(listing.GetControl().Record), limits, true)
-	listed := record.TruncateItems(listing.ListItems(), func() *record.Record { return control })
-	return slices.ContainsFunc(listed, record.Item.IsOverflowMarker)
-}
-
 // DiscardOverflow removes entries of the strangers, or of a ticket, until they no longer exceed what members list.
-func (c *Client) DiscardOverflow(owner *identity.Key, name string, timeout time.Duration, onDone func(error)) env.Cancel {
-	o := ownerOperation{operation: c.newOperation(owner.ID(), name, timeout), key: owner, discardsOverflow: true}
-	o.discardOverflow(maxDiscardRotations, onDone)
+func (c *Client) DiscardOverflow(owner *identity.Key, name string, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	o := c.newOwnerOperation(owner, name, options)
+	o.discardsOverflow = true
+	o.discardOverflow(maxDiscardRotations, o.withOutcome(onDone))
 	return o.stop
 }
 
-func (o ownerOperation) discardOverflow(rotationCount int, onDone func(error)) {
+func (o *ownerOperation) discardOverflow(rotationCount int, onDone func(error)) {
 	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) {
 		if !hasItems(err) || len(listing.OverfullTags) == 0 || rotationCount == 0 {
 			onDone(err)
 			return
 		}
-		control := listing.GetControl().Record
-		o.rotate(control, control.DecodeInboxControl().InboxLimits, func(err error) {
+		o.rotate(listing, buildRotation(listing), func(_ *record.Record, err error) {
 			if err != nil && !errors.Is(err, record.ErrInvalid) {
 				onDone(err)
 			} else {
@@ -109,30 +106,39 @@ func (o ownerOperation) discardOverflow(rotationCount int, onDone func(error)) {
 	})
 }
 
-// signControl returns the control record of floor. Hashes order those of one floor, and one that changesLimits must outrank
-// the concurrent rotation of another device. So it advances SignedAt until the top bit of the hash equals changesLimits.
-func (o ownerOperation) signControl(floor uint64, limits record.InboxLimits, changesLimits bool) *record.Record {
-	for signedAt := uint64(max(o.Env.WallTime().Unix(), 0)); ; signedAt++ {
-		value := wire.Encode(&record.InboxControl{InboxLimits: limits, SignedAt: signedAt})
-		signed := o.sign(o.key, record.KindInbox, record.BuildInboxSequence(floor, record.StateControl), value)
-		isHashHigh := signed.Version().Hash[0] >= 0x80
-		if isHashHigh == changesLimits {
-			return signed
-		}
+// buildRotation returns the announcement of a control record that keeps the limits of listing.
+func buildRotation(listing *quorum.Listing) record.Announcement {
+	return record.Announcement{InboxLimits: listing.GetControl().Record.DecodeInboxControl().InboxLimits, IsRotation: true}
+}
+
+// signControl returns the control record of floor. A change of the limits outranks the concurrent rotation of another device.
+func (o *ownerOperation) signControl(floor uint64, announced record.Announcement) *record.Record {
+	draft := record.Record{Kind: record.KindInbox, Owner: o.owner, Name: o.name, Sequence: record.BuildInboxSequence(floor, record.StateControl)}
+	now := uint64(max(o.Env.WallTime().Unix(), 0))
+	signed, err := record.SignWithHashBit(draft, o.NetworkID, o.key, !announced.IsRotation, func(attempt uint64) wire.Value {
+		return &record.InboxControl{InboxLimits: announced.InboxLimits, SignedAt: now + attempt}
+	})
+	if err != nil {
+		panic(fmt.Sprintf("sign the control record of floor %d: %v", floor, err))
 	}
+	return signed
+}
+
+func (o *ownerOperation) signAcknowledgement(id record.ItemID, generation uint64) *record.Record {
+	return o.sign(o.key, record.KindAcknowledgement, record.BuildInboxSequence(generation, record.StateAcknowledged), id[:])
 }
 
 // Acknowledge removes the entries of ids for good. An ID that is not in the inbox is no error.
-func (c *Client) Acknowledge(owner *identity.Key, name string, ids []record.ItemID, timeout time.Duration, onDone func(error)) env.Cancel {
-	o := ownerOperation{operation: c.newOperation(owner.ID(), name, timeout), key: owner}
+func (c *Client) Acknowledge(owner *identity.Key, name string, ids []record.ItemID, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	o := c.newOwnerOperation(owner, name, options)
 	if slices.Contains(ids, record.ItemID{}) {
 		return c.Env.After(0, func() { onDone(fmt.Errorf("%w: an entry id is zero", record.ErrInvalid)) })
 	}
-	o.acknowledge(ids, onDone)
+	o.acknowledge(slices.DeleteFunc(slices.Clone(ids), record.ItemID.IsAnnouncement), o.withOutcome(onDone))
 	return o.stop
 }
 
-func (o ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
+func (o *ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
 	o.list(lookup.ListOptions{PartialTimeout: o.getRemainingTime() / 2}, func(listing *quorum.Listing, err error) {
 		if !hasItems(err) {
 			onDone(err)
@@ -151,18 +157,18 @@ func (o ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
 			if entry := listing.GetRecord(key); entry != nil {
 				generation = max(generation, getGeneration(entry))
 			}
-			signed := o.sign(o.key, record.KindAcknowledgement, record.BuildInboxSequence(generation, record.StateAcknowledged), id[:])
+			signed := o.signAcknowledgement(id, generation)
 			acknowledgements = append(acknowledgements, signed)
 			after.Add(record.Item{Key: key, Version: signed.Version()}, signed)
 		}
-		o.write(control, acknowledgements, func(err error) {
+		o.writeEffect(control, acknowledgements, func(err error) {
 			switch {
 			case errors.Is(err, record.ErrInvalid):
 				o.acknowledge(ids, onDone)
 			case err != nil || listing.IsPartial || !o.isRotationDue(after):
 				onDone(cmp.Or(err, quotaErr))
 			default:
-				o.startRotation(control, func() { onDone(nil) })
+				o.startRotation(listing, func() { onDone(nil) })
 			}
 		})
 	})
@@ -178,9 +184,9 @@ func countAcknowledged(listing *quorum.Listing) (count int) {
 	return count
 }
 
-// startRotation retires the floor of control, which is saved. onDone runs when that ends, or after half of the remaining time.
+// startRotation retires the floor of listing. onDone runs when that ends, or after half of the remaining time.
 // The rotation then goes on, because carrying some hundred entries takes longer. A later call repeats a failed one.
-func (o ownerOperation) startRotation(control *record.Record, onDone func()) {
+func (o *ownerOperation) startRotation(listing *quorum.Listing, onDone func()) {
 	isWaiting := true
 	cancelTimer := o.Env.After(o.getRemainingTime()/2, func() {
 		isWaiting = false
@@ -194,8 +200,8 @@ func (o ownerOperation) startRotation(control *record.Record, onDone func()) {
 		o.rotating = map[keyspace.Key]bool{}
 	}
 	o.rotating[o.getKey()] = true
-	rotation := ownerOperation{operation: o.newOperation(o.owner, o.name, rotationTimeout), key: o.key}
-	rotation.retireFloor(control, control.DecodeInboxControl().InboxLimits, func(error) {
+	rotation := o.newOwnerOperation(o.key, o.name, lookup.WriteOptions{Timeout: rotationTimeout})
+	rotation.rotate(listing, buildRotation(listing), func(*record.Record, error) {
 		delete(o.rotating, o.getKey())
 		if isWaiting {
 			o.stop()
@@ -204,11 +210,12 @@ func (o ownerOperation) startRotation(control *record.Record, onDone func()) {
 	})
 }
 
-func (o ownerOperation) isRotationDue(listing *quorum.Listing) bool {
+func (o *ownerOperation) isRotationDue(listing *quorum.Listing) bool {
 	control, excess := listing.GetControl().Record, 0
 	for _, item := range listing.ListItems() {
 		generation, state := record.SplitInboxSequence(item.Version.Sequence)
 		switch {
+		case record.GetItemID(item.Key).IsAnnouncement():
 		case generation > getGeneration(control)+acknowledgementLead:
 			// A faulty member has supplied this entry, and no rotation would free its acknowledgement.
 		case state == record.StateAcknowledged:
@@ -222,26 +229,29 @@ func (o ownerOperation) isRotationDue(listing *quorum.Listing) bool {
 	return !o.rotating[o.getKey()] && (excess >= urgentThreshold || excess >= rotationThreshold && isOld)
 }
 
-// rotate saves control, so that later configurations keep its floor closed too, and then retires that.
-func (o ownerOperation) rotate(control *record.Record, limits record.InboxLimits, onDone func(error)) {
-	o.write(control, nil, func(err error) {
+// rotate saves the control record of listing, so that later configurations keep its floor closed too, and the announcement
+// of the next. It then retires the floor. onDone receives the next control record if that is saved.
+func (o *ownerOperation) rotate(listing *quorum.Listing, next record.Announcement, onDone func(saved *record.Record, err error)) {
+	control := listing.GetControl().Record
+	next.Peak = record.FindPeakCapacities(listing.ListItems(), control.DecodeInboxControl().InboxLimits, next.InboxLimits)
+	o.write(control, []*record.Record{o.signAcknowledgement(next.BuildID(), getGeneration(control)+1)}, func(err error) {
 		if err != nil {
-			onDone(err)
+			onDone(nil, err)
 		} else {
-			o.retireFloor(control, limits, onDone)
+			o.retireFloor(control, next, onDone)
 		}
 	})
 }
 
-// retireFloor raises the floor of control, which is saved, unless another device has done so.
-func (o ownerOperation) retireFloor(control *record.Record, limits record.InboxLimits, onDone func(error)) {
+// retireFloor raises the floor of control, which is saved, unless another device has replaced control.
+func (o *ownerOperation) retireFloor(control *record.Record, next record.Announcement, onDone func(saved *record.Record, err error)) {
 	floor := getGeneration(control)
 	o.list(lookup.ListOptions{MinControl: control.Sequence}, func(listing *quorum.Listing, err error) {
 		if o.discardsOverflow && hasItems(err) && len(listing.OverfullTags) > 0 {
 			err = nil
 		}
-		if err != nil || listing.GetControl().Version.Sequence != control.Sequence {
-			onDone(err)
+		if err != nil || listing.GetControl().Version != control.Version() {
+			onDone(nil, err)
 			return
 		}
 		var carried []*record.Record
@@ -255,9 +265,9 @@ func (o ownerOperation) retireFloor(control *record.Record, limits record.InboxL
 		}
 		o.write(control, carried, func(err error) {
 			if err != nil {
-				onDone(err)
+				onDone(nil, err)
 			} else {
-				o.write(o.signControl(floor+1, limits, limits != control.DecodeInboxControl().InboxLimits), nil, onDone)
+				o.writeControl(o.signControl(floor+1, next), onDone)
 			}
 		})
 	})

@@ -36,7 +36,8 @@ type inboxBatch struct {
 	releaseWindow func(succeeded bool)
 }
 
-// WriteInbox saves control and records, which belong to one inbox and need no promises. Each query includes control, so
+// WriteInbox saves control and records, which belong to one inbox. Without records, control may be an announcement.
+// Each query includes control, so
 // that no member judges by an older one. If the members' control record excludes a record, the error wraps record.ErrInvalid.
 func (c *Client) WriteInbox(control *record.Record, records []*record.Record, timeout time.Duration, onDone func(error)) env.Cancel {
 	w := &inboxWrite{client: c, control: control, unsent: records, deadline: c.computeDeadline(timeout)}
@@ -93,7 +94,7 @@ func (w *inboxWrite) finishBatch(b *inboxBatch, result roundResult) {
 		w.onDone(fmt.Errorf("%w: range %s has begun a new era", record.ErrInvalid, result.config.Prefix))
 	case result.err != nil:
 		w.stop()
-		w.onDone(addOutcome(result.err, w.isSent))
+		w.onDone(AddOutcome(result.err, w.isSent))
 	case len(w.unsent) > 0:
 		w.startBatch()
 	case len(w.running) == 0:

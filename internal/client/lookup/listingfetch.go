@@ -131,7 +131,7 @@ func (f *setFetcher) buildPartial() *quorum.Listing {
 		return nil
 	}
 	partial := f.held.Clone()
-	partial.IsPartial = true
+	partial.IsPartial, partial.Undecided = true, undecided
 	for _, key := range undecided {
 		partial.Remove(key)
 	}

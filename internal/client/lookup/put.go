@@ -73,7 +73,7 @@ func (c *Client) enqueuePut(p *put) env.Cancel {
 	p.cancelTimeout = c.env.After(p.deadline-c.env.Now(), func() {
 		err := newQueueTimeoutError(key)
 		if w := q.running; slices.Contains(w.puts, p) {
-			err = addOutcome(w.buildTimeoutError(), w.isSent && p == w.last)
+			err = AddOutcome(w.buildTimeoutError(), w.isSent && p == w.last)
 		}
 		q.withdraw(p)
 		p.onDone(nil, err)
@@ -170,7 +170,7 @@ func (q *putQueue) finishWrite(err error) {
 		p.end()
 		switch {
 		case err != nil:
-			p.onDone(nil, addOutcome(err, w.isSent && p == w.last))
+			p.onDone(nil, AddOutcome(err, w.isSent && p == w.last))
 		case p == w.last:
 			p.onDone(w.signed, nil)
 		default:

@@ -3,6 +3,7 @@ package lookup
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -183,13 +184,13 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]*record.Record) 
 		}
 	}
 	if len(j.batches) == 0 {
-		j.onDone(addOutcome(j.err, len(j.attempted) > 0))
+		j.onDone(AddOutcome(j.err, len(j.attempted) > 0))
 	}
 }
 
-// addOutcome adds ErrOutcomeUnknown to err, which may be nil, if the write has sent a record.
-func addOutcome(err error, isSent bool) error {
-	if err == nil || !isSent {
+// AddOutcome adds ErrOutcomeUnknown to err, which may be nil, if the write has sent a record.
+func AddOutcome(err error, isSent bool) error {
+	if err == nil || !isSent || errors.Is(err, ErrOutcomeUnknown) {
 		return err
 	}
 	return fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)

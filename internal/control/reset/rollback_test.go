@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/client/account"
 	"pollen.example/pollen/internal/client/inbox"
+	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/host/node"
@@ -82,7 +83,7 @@ func TestKnownBugControlRecordFromBeforeARollbackDropsLaterEntries(t *testing.T)
 	// Each change of the limits is a rotation.
 	setCapacity := func(name string, capacity uint16) {
 		limits := record.InboxLimits{StrangerCapacity: capacity, TicketCapacity: 1}
-		requireSuccess(c, func(onDone func(error)) { c.Client.Inboxes.Create(owner, name, limits, 0, onDone) })
+		requireSuccess(c, func(onDone func(error)) { c.Client.Inboxes.Create(owner, name, limits, lookup.WriteOptions{}, onDone) })
 	}
 	appendEntry := func(name string) {
 		requireSuccess(c, func(onDone func(error)) {

@@ -17,6 +17,8 @@ type Listing struct {
 	// omitted, and the listing is complete for all others. It is empty after a timeout.
 	IsPartial    bool
 	OverfullTags []uint32
+	// Undecided holds the keys whose state a timeout has left unknown.
+	Undecided []keyspace.Key
 
 	controlKey keyspace.Key
 	items      map[keyspace.Key]Candidate

@@ -57,6 +57,14 @@ func SplitInboxSequence(sequence uint64) (generation uint64, state EntryState) {
 	return sequence >> stateBits, EntryState(sequence % (1 << stateBits))
 }
 
+// IsPremature reports whether version, that of an item of the inbox with the control record r, is an append to a generation that
+// is not open yet. Its holder has never acknowledged it, because an append includes its control record. Only a transfer supplies it.
+func (r *Record) IsPremature(version Version) bool {
+	floor, _ := SplitInboxSequence(max(r.Sequence, uint64(version.Era())<<EraShift))
+	generation, state := SplitInboxSequence(version.Sequence)
+	return state == StateAppended && generation > floor+OpenGenerationCount
+}
+
 // DeriveInboxKey returns the control key of an inbox.
 func DeriveInboxKey(owner identity.ID, name string) keyspace.Key {
 	return deriveControlKey(owner, inboxMarker, name)

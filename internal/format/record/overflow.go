@@ -9,7 +9,7 @@ import (
 // each member other items can exceed its capacity many times over. A member lists only some of those, and a marker.
 
 const (
-	// minListedEntries keeps an inbox listable whose owner has lowered its capacity.
+	// minListedEntries is the least number of entries that a member lists for each tag.
 	minListedEntries = 512
 	// maxListedOldNames limits the names of an account that were last written before its latest revocation.
 	maxListedOldNames = 8 * MaxAccountNames
@@ -18,17 +18,13 @@ const (
 // IsOverflowMarker reports whether i stands for the items of its ticket tag that a listing omits. The tag of an account is 0.
 func (i Item) IsOverflowMarker() bool { return i.Version == Version{} }
 
-// TruncateItems returns what a member lists of items, in key order. It omits no acknowledgement. loadControl returns their
+// TruncateItems returns what a member lists of items, in key order. It omits no acknowledgement. control is their
 // control record, or nil.
-func TruncateItems(items []Item, loadControl func() *Record) []Item {
-	if len(items) <= minListedEntries {
+func TruncateItems(items []Item, control *Record) []Item {
+	if len(items) <= minListedEntries || control == nil {
 		return items
 	}
-	control := loadControl()
-	if control == nil {
-		return items
-	}
-	findQuota, counts := control.newQuotaFinder(), map[uint32]int{}
+	findQuota, counts := control.newQuotaFinder(items), map[uint32]int{}
 	var listed []Item
 	for _, item := range items {
 		tag, limit := findQuota(item)
@@ -49,9 +45,9 @@ func TruncateItems(items []Item, loadControl func() *Record) []Item {
 	return listed
 }
 
-// newQuotaFinder returns a function that finds the tag of an item of the control record r, and how many items of that tag
-// a member lists, or 0 for all. Concurrent appends exceed a capacity at most twofold.
-func (r *Record) newQuotaFinder() func(Item) (tag uint32, limit int) {
+// newQuotaFinder returns a function that finds the tag of one of items, whose control record is r, and how many items of that tag
+// a member lists, or 0 for all. Concurrent appends exceed a capacity at most twofold. Entries outlast a lowering of the capacity.
+func (r *Record) newQuotaFinder(items []Item) func(Item) (tag uint32, limit int) {
 	if r.Kind != KindInbox {
 		minGeneration := r.DecodeAccountControl().MinGeneration
 		return func(item Item) (tag uint32, limit int) {
@@ -61,7 +57,7 @@ func (r *Record) newQuotaFinder() func(Item) (tag uint32, limit int) {
 			return 0, maxListedOldNames
 		}
 	}
-	limits := r.DecodeInboxControl()
+	peak := FindPeakCapacities(items, r.DecodeInboxControl().InboxLimits)
 	return func(item Item) (tag uint32, limit int) {
 		_, state := SplitInboxSequence(item.Version.Sequence)
 		tag = GetItemID(item.Key).GetTicketTag()
@@ -69,8 +65,8 @@ func (r *Record) newQuotaFinder() func(Item) (tag uint32, limit int) {
 		case state == StateAcknowledged:
 			return tag, 0
 		case tag == 0:
-			return tag, max(2*int(limits.StrangerCapacity), minListedEntries)
+			return tag, max(2*int(peak.Stranger), minListedEntries)
 		}
-		return tag, max(2*int(limits.TicketCapacity), minListedEntries)
+		return tag, max(2*int(peak.Ticket), minListedEntries)
 	}
 }

@@ -173,7 +173,7 @@ func (r *recorder) exerciseBurst() {
 func (r *recorder) exerciseInbox() {
 	peer, owner := r.Peers[0], cluster.OwnerKey
 	inboxes := &inbox.Client{Env: peer.Host, Lookup: peer.Client, NetworkID: r.Parameters.ID}
-	inboxes.Create(owner, "inbox", record.InboxLimits{StrangerCapacity: 1}, 0, func(err error) { require.NoError(r.T, err) })
+	inboxes.Create(owner, "inbox", record.InboxLimits{StrangerCapacity: 1}, lookup.WriteOptions{}, func(err error) { require.NoError(r.T, err) })
 	r.RunFor(lookup.DefaultTimeout)
 	inboxes.Append(inbox.Append{Owner: owner.ID(), Name: "inbox", Sender: owner}, func(_ record.ItemID, err error) { require.NoError(r.T, err) })
 	r.RunFor(lookup.DefaultTimeout)

@@ -31,6 +31,9 @@ func (v *Replica) checkCollection(r *record.Record, records []*record.Record) me
 	if control.Key() != controlKey || stored.Version.Compare(control.Version()) > 0 {
 		control = v.loadRecord(controlKey)
 	}
+	if control == nil && record.GetItemID(r.Key()).IsAnnouncement() {
+		return message.VoteSaved
+	}
 	if control == nil {
 		return message.VoteInvalid
 	}
@@ -53,7 +56,7 @@ func (v *Replica) checkInboxRecord(r, control *record.Record, recordCount int) m
 		return message.VoteInvalid
 	}
 	counts := map[uint32]int{}
-	for _, item := range v.listItems(record.MaskItem(key)) {
+	for _, item := range v.listItems(record.MaskItem(key), control) {
 		_, itemState := record.SplitInboxSequence(item.Version.Sequence)
 		switch {
 		case item.Key == key && (itemState != record.StateAcknowledged || item.Version.Sequence > r.Sequence):

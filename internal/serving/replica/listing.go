@@ -60,18 +60,19 @@ func (v *Replica) computeListingVersion(key keyspace.Key) record.Version {
 	if isRemembered && latest.storeDigest == storeDigest {
 		return latest.version
 	}
-	controlKey := record.MaskItem(key)
-	items := record.TruncateItems(v.listItems(controlKey), func() *record.Record { return v.loadRecord(controlKey) })
+	control := v.loadRecord(record.MaskItem(key))
+	items := record.TruncateItems(v.listItems(record.MaskItem(key), control), control)
 	listing := record.Item{Key: key, Version: record.ComputeListingVersion(items)}
 	c.latest.Add(key, latestListing{storeDigest, listing.Version})
 	c.items.Add(listing, items)
 	return listing.Version
 }
 
-// listItems returns the records of a collection, without promises.
-func (v *Replica) listItems(controlKey keyspace.Key) (items []record.Item) {
+// listItems returns the records of a collection, without promises and premature entries. control may be nil.
+func (v *Replica) listItems(controlKey keyspace.Key, control *record.Record) (items []record.Item) {
+	isInbox := control != nil && control.Kind == record.KindInbox
 	for entry := range v.store.Entries(controlKey.Prefix(record.SharedKeyBits + 2)) {
-		if record.MaskItem(entry.Key) == controlKey {
+		if record.MaskItem(entry.Key) == controlKey && (!isInbox || !control.IsPremature(entry.Version)) {
 			items = append(items, record.Item{Key: entry.Key, Version: entry.Version})
 		}
 	}

@@ -52,7 +52,7 @@ func (r *run) startInboxOperation() {
 // rotateInbox creates the inbox, or retires a generation by a change of the limits.
 func (r *run) rotateInbox(c *client, _ keyspace.Key, onDone func(error)) {
 	limits := record.InboxLimits{StrangerCapacity: uint16(1024 + r.random.IntN(2)), TicketCapacity: 1024, WorkBits: 2}
-	c.Node.Inboxes.Create(r.owner, inboxName, limits, 0, func(err error) {
+	c.Node.Inboxes.Create(r.owner, inboxName, limits, lookup.WriteOptions{}, func(err error) {
 		r.countSuccess("inbox_rotated", err)
 		onDone(err)
 	})
@@ -124,7 +124,7 @@ func (r *run) acknowledgeEntries(c *client, _ keyspace.Key, onDone func(error)) 
 			r.inbox.acknowledging[id] = true
 			delete(r.inbox.pending, id)
 		}
-		c.Node.Inboxes.Acknowledge(r.owner, inboxName, ids, 0, func(err error) {
+		c.Node.Inboxes.Acknowledge(r.owner, inboxName, ids, lookup.WriteOptions{}, func(err error) {
 			for _, id := range ids {
 				r.inbox.acknowledged[id] = r.inbox.acknowledged[id] || err == nil
 			}
