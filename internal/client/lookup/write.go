@@ -190,7 +190,8 @@ func (j *writeJob) replaceBatch(b *batch, err error, parts ...[]*record.Record) 
 
 // AddOutcome adds ErrOutcomeUnknown to err, which may be nil, if the write has sent a record.
 func AddOutcome(err error, isSent bool) error {
-	if err == nil || !isSent || errors.Is(err, ErrOutcomeUnknown) {
+	isSent = isSent && !errors.Is(err, ErrOutcomeUnknown)
+	if err == nil || !isSent {
 		return err
 	}
 	return fmt.Errorf("%w; %w", err, ErrOutcomeUnknown)

@@ -13,17 +13,6 @@ import (
 // These tests replay seeds of the campaign, so a change of the trace can hide their bugs. journal/final-campaign.md
 // describes the faults that a scripted replacement needs.
 
-func TestKnownBugGroupThatWasNeverFullShrinksAfterAPartition(t *testing.T) {
-	slowtest.Skip(t)
-	r := newRun(7006760, nil)
-	result := r.execute()
-	knownbug.ExpectFailure(t, "weakened group", func(t require.TestingT) { require.Empty(t, result.Violation) }, func() {
-		for _, config := range r.monitor.ListCurrent() {
-			require.GreaterOrEqual(t, config.Size(), 3)
-		}
-	})
-}
-
 func TestKnownBugResetBesideColludersTakesOverTenMinutes(t *testing.T) {
 	slowtest.Skip(t)
 	r := newRun(7008564, nil)

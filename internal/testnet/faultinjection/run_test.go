@@ -21,7 +21,7 @@ func TestViolationWithTooManyColludersIsNotAFailure(t *testing.T) {
 	slowtest.Skip(t)
 	// A run ends at its first violation, which can also be the loss of the promise of a write.
 	var violations string
-	for seed := uint64(1); seed <= 8 && !strings.Contains(violations, "saved write lost"); seed++ {
+	for seed := uint64(1); seed <= 64 && !strings.Contains(violations, "saved write lost"); seed++ {
 		r := newRun(seed, nil)
 		r.groupSize, r.colluderSlots, r.minimalWrites = 4, 2, true
 		r.tactics, r.faults = []string{"ack_then_discard", "deny_existence"}, nil
