@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/network/rpc"
@@ -101,6 +102,9 @@ type Monitor struct {
 	keepaliveCount   int
 	pauses           env.PauseDetector
 	clients          relayClients
+	// sharedMappings and sourceMappings limit the NAT mappings for the dial requests and orders of other peers.
+	sharedMappings ratelimit.Bucket
+	sourceMappings ratelimit.SourceLimiter
 }
 
 // New starts a Monitor. It calls no callback of options before it returns.
@@ -111,7 +115,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, options Options) *Monitor {
 		isDetermined: options.PublicAddress.IsValid(),
 	}
 	m.pauses.Mark(e)
-	ServeDialBacks(e, t, mux)
+	startDialServer(e, t, mux, m.reserveDialMapping)
 	rpc.Handle(mux, m.handleRelayRequest)
 	rpc.Handle(mux, m.handleDialBack)
 	m.scheduleCheck(0)

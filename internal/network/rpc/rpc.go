@@ -93,8 +93,10 @@ type CallOptions struct {
 	// of that request's source and class, instead of the share of the local peer's lookups.
 	OnBehalfOf *Request
 	// IsNamedByRequester marks a destination that another peer chose. Its round trip does not
-	// enter the load signal.
+	// enter the load signal, and it becomes neither a gateway nor a reference for probes.
 	IsNamedByRequester bool
+	// TestsMTU lets a call with IsNamedByRequester test its path for a low MTU. The result holds only for that path.
+	TestsMTU bool
 	// IsAddressFixed sends only to the address of the contact, also if the peer was heard elsewhere.
 	IsAddressFixed bool
 	// UsesEphemeralKey sends the call under a random key of this process instead of that of Self, so
@@ -112,7 +114,10 @@ type Request struct {
 	Address netip.AddrPort
 	// Verified reports whether the sender has shown that it receives at Address.
 	Verified bool
-	Message  message.Message
+	// Credit limits the bytes, at the IP layer, that the handler may send to addresses that the request names. It is
+	// three times the request's share of its datagram, and zero if that was relayed.
+	Credit  int
+	Message message.Message
 	// Reply sends a reply, at once or later, and several times for a stream. It does nothing
 	// for a one-way message.
 	Reply    func(message.Message)

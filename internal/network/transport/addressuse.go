@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
 )
 
@@ -16,7 +17,11 @@ const (
 
 // addressUse holds the times of the latest datagrams to and from one address. A link cannot: a process has
 // two keys, and nobody else can tell that its ephemeral key belongs to its ID.
-type addressUse struct{ sentAt, receivedAt time.Duration }
+type addressUse struct {
+	sentAt, receivedAt time.Duration
+	// chosenAt is the time of the latest request to the address that no other peer has directed there.
+	chosenAt time.Duration
+}
 
 func (s *socketState) openAddressUse(address netip.AddrPort) *addressUse {
 	use, found := s.addressUses.Get(address)
@@ -36,4 +41,11 @@ func (t *Endpoint) GetAddressUse(address netip.AddrPort) (sentAt, receivedAt tim
 		return use.sentAt, use.receivedAt
 	}
 	return 0, 0
+}
+
+// IsChosenDestination reports whether the local process has called address by its own choice within maxIdleTime. Anybody
+// can make it send to other addresses, with a request or by naming them.
+func (t *Endpoint) IsChosenDestination(address netip.AddrPort) bool {
+	use, found := t.addressUses.Peek(unmapAddress(address))
+	return found && env.IsRecent(use.chosenAt, t.env.Now(), maxIdleTime)
 }

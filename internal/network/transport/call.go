@@ -121,7 +121,7 @@ func (t *Endpoint) prepareCall(c *call, m message.Message) (err error) {
 	if err != nil {
 		return err
 	}
-	c.request.bypassesQueue = c.isProbe
+	c.request.bypassesQueue, c.request.hasChosenDestination = c.isProbe, !c.options.IsNamedByRequester
 	if c.options.Bulk {
 		c.request.flow.Class = overload.ClassBulk
 	} else {

@@ -62,6 +62,8 @@ type transfer struct {
 	replySize int
 	// sharesDatagram is rpc.CallOptions.SharesDatagram.
 	sharesDatagram bool
+	// hasChosenDestination marks a request whose receiver no other peer has named.
+	hasChosenDestination bool
 	// isWide marks a request that asks for wide fragments, and its reply.
 	isWide bool
 	// isFullSize pads its datagram to the largest size.

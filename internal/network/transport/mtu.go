@@ -95,12 +95,15 @@ func (t *Endpoint) testMTU(c *call) {
 	var runStep func(step int)
 	runStep = func(step int) {
 		_, isFull := steps[step].(*message.PathTest)
-		test := &call{isInternal: true, contact: contact, options: rpc.CallOptions{Timeout: 4 * hop.rtt.getTimeout(0)}}
+		options := rpc.CallOptions{Timeout: 4 * hop.rtt.getTimeout(0), IsNamedByRequester: c.options.IsNamedByRequester}
+		test := &call{isInternal: true, contact: contact, options: options}
 		test.onReply = func(_ message.Message, err error) {
 			switch {
 			case isFull == (err == nil) || isFull && t.load.IsProcessorBusy(t.env.Now()):
 			case step < len(steps)-1:
 				runStep(step + 1)
+			case options.IsNamedByRequester:
+				hop.mtu.failedAt = t.env.Now()
 			default:
 				hop.mtu.failedAt, t.mtu.failedAt = t.env.Now(), t.env.Now()
 				t.mtu.failureCount++
@@ -115,7 +118,7 @@ func (t *Endpoint) testMTU(c *call) {
 // that hedges needs no test while the local access link passes full datagrams.
 func (t *Endpoint) isMTUSuspect(c *call) bool {
 	isAccessWide := env.IsRecent(t.mtu.fullArrivedAt, c.startedAt, mtuLifetime)
-	mayTest := !c.isInternal && !c.options.IsNamedByRequester && !c.hasTestedMTU
+	mayTest := !c.isInternal && (!c.options.IsNamedByRequester || c.options.TestsMTU) && !c.hasTestedMTU
 	if !mayTest || c.attemptCount == 0 || c.answered {
 		return false
 	}

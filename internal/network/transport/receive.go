@@ -22,6 +22,8 @@ type incoming struct {
 	via path
 	// call is set for a response.
 	call *call
+	// size is the share of a direct datagram that the frame accounts for, in bytes at the IP layer.
+	size int
 }
 
 // Receive handles one datagram. It neither retains nor modifies the slice.
@@ -84,8 +86,12 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 		t.openAddressUse(via.address).receivedAt = now
 		t.validateSource(peer, via.address, frames, len(datagram))
 	}
+	overhead := packet.GetIPSize(via.address, len(datagram))
+	for index := range frames {
+		overhead -= len(frames[index].payload)
+	}
 	for _, f := range frames {
-		dropReason := t.dispatchFrame(&incoming{frame: f, peer: peer, via: via, call: t.findCall(peer, &f)})
+		dropReason := t.dispatchFrame(&incoming{frame: f, peer: peer, via: via, call: t.findCall(peer, &f), size: len(f.payload) + overhead/len(frames)})
 		if dropReason != "" {
 			t.stats.Drops[dropReason]++
 		}

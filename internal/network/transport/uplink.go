@@ -207,7 +207,11 @@ func (t *Endpoint) transmit(first *outgoing, now time.Duration) (size int) {
 	t.uplink.meter.addBytes(now, first.transfer.flow.Class, size)
 	t.probe.sentBytes += size
 	t.stats.countSent(first.transfer.name, size-bundledBytes, 1, 1)
-	t.openAddressUse(first.address).sentAt = now
+	use := t.openAddressUse(first.address)
+	use.sentAt = now
+	if first.transfer.hasChosenDestination && !first.isReturn {
+		use.chosenAt = max(now, 1)
+	}
 	t.env.Send(first.address, datagram)
 	return size
 }
