@@ -7,6 +7,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/packet"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 const (
@@ -76,7 +77,7 @@ func (s *outgoingStream) HandleFrame(frame []byte) {
 	switch p, isEnvelope := parseEnvelope(frame); {
 	case !isEnvelope:
 		s.deliverDatagram(s.remote, frame)
-	case p.kind == packet.FormAddressed:
+	case p.kind == packet.FormAddressed && !packet.IsAlias(p.address) && rpc.IsInScope(s.remote.Addr(), p.address.Addr()):
 		s.deliverDatagram(p.address, p.datagram)
 	case p.kind == packet.FormEcho:
 		s.isCongested = s.Now()-s.probedAt > s.handshakeTime+maxQueueDelay

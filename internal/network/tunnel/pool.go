@@ -24,8 +24,8 @@ const (
 // dialRate keeps a slow network, in which every gateway seems congested or dead, from causing more connections.
 var dialRate = ratelimit.Rate{Interval: 4 * time.Second, Burst: maxInitialStreams}
 
-// pool holds the streams of a blocked process. Its candidates are the destinations of its
-// datagrams, all of which are reachable peers; the first to connect, the nearest, become gateways.
+// pool holds the streams of a blocked process. Its candidates are the destinations that it has
+// chosen, all of which are reachable peers; the first to connect, the nearest, become gateways.
 type pool struct {
 	*Tunnel
 	salt    uint64
@@ -68,8 +68,13 @@ func (p *pool) isSupervisor(address netip.AddrPort) bool {
 }
 
 // findGateway uses the destination of a datagram to add a missing gateway, which must have the common family.
+// An address that a stranger has named, or sent from, is never dialled.
 func (p *pool) findGateway(destination netip.AddrPort) {
-	if p.IsCommonFamily(destination) || p.isSupervisor(destination) || p.options.Network.IsBootstrapAddress(destination) {
+	isShared := p.isShared(destination)
+	if !isShared && !p.endpoint.IsChosenDestination(destination) {
+		return
+	}
+	if isShared || p.IsCommonFamily(destination) {
 		p.dialIfUseful(destination)
 	}
 	p.findIPv6Gateway(destination)

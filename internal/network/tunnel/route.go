@@ -17,14 +17,17 @@ const (
 // pin keeps a destination on the stream on which it has answered, while the set of streams
 // changes. The destination sees a move as a new source address, which costs a challenge.
 type pin struct {
-	stream    *outgoingStream
+	// stream has carried the latest datagram to the destination.
+	stream *outgoingStream
+	// expiresAt is zero until the destination has answered there.
 	expiresAt time.Duration
 }
 
-// pinDestination handles a datagram from address. Only the preferred stream renews its pin.
+// pinDestination handles a datagram from address. A gateway can claim any source, so it can keep only a destination
+// that the local process has assigned to it, and for one pinLifetime unless it is still the preferred stream.
 func (s *outgoingStream) pinDestination(address netip.AddrPort) {
-	pinned, _ := s.pins.Get(address)
-	if pinned.stream != s && s.Now() >= pinned.expiresAt || pinned.stream == s && s.selectStream(address) == s {
+	pinned, _ := s.pins.Peek(address)
+	if pinned.stream == s && (pinned.expiresAt == 0 || s.selectStream(address) == s) {
 		s.pins.Add(address, pin{s, s.Now() + pinLifetime})
 	}
 }
@@ -36,12 +39,15 @@ func (p *pool) send(to netip.AddrPort, datagram []byte) bool {
 	if p.Now() >= pinned.expiresAt || !stream.isOpen || stream.isCongested || p.isSupervisor(to) {
 		stream = p.selectStream(to)
 	}
-	switch {
-	case stream == nil:
+	if stream == nil {
 		return false
-	case stream.remote == to:
+	}
+	if stream != pinned.stream {
+		p.pins.Add(to, pin{stream: stream})
+	}
+	if stream.remote == to {
 		stream.write(datagram)
-	default:
+	} else {
 		stream.write((&envelope{kind: packet.FormAddressed, address: to, datagram: datagram}).encode())
 	}
 	return true

@@ -2,7 +2,7 @@
 // process keeps streams to a few reachable peers, its gateways, which exchange its datagrams with
 // their destinations over UDP. To the layers above, that is one more NAT.
 //
-// A process that sends without receiving dials the destinations of its unanswered datagrams, and the
+// A process that sends without receiving dials the destinations of its own unanswered requests, and the
 // first few to connect become its gateways. A UDP datagram ends the fallback. A gateway can drop or
 // delay the datagrams of its share of the destinations, but cannot read or alter them. The supervisor
 // is always dialled directly, because a gateway would hide the address on which admission depends.
@@ -54,6 +54,8 @@ type Endpoint interface {
 	Receive(from netip.AddrPort, datagram []byte)
 	// QueueDatagram passes datagram to Tunnel.Send within the upload share of requester, or drops it.
 	QueueDatagram(to netip.AddrPort, datagram []byte, requester netip.AddrPort)
+	// IsChosenDestination reports whether the local process calls address by its own choice.
+	IsChosenDestination(address netip.AddrPort) bool
 	// ChargeOverhead counts byteCount bytes against the upload limit.
 	ChargeOverhead(byteCount int)
 	// SetLowMTUCondition makes both ends leave space for an envelope while isLowMTU returns true.
