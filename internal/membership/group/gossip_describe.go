@@ -199,7 +199,8 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 			delete(g.describing, tag)
 			return
 		}
-		options := rpc.CallOptions{Timeout: timing.RoundTimeout, ReplySize: descriptionReplySize}
+		// Anybody can mention an unknown tag.
+		options := rpc.CallOptions{Timeout: timing.RoundTimeout, ReplySize: descriptionReplySize, IsNamedByRequester: !g.isKnownSender(from.ID), TestsMTU: true}
 		rpc.Call(g.transport, from, &message.Describe{Tag: tag}, options, func(description *message.Description, err error) {
 			delete(g.describing, tag)
 			if err != nil || message.NewTag(description.Config.Hash()) != tag || g.verifyDescription(description) != nil {

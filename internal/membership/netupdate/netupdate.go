@@ -78,7 +78,7 @@ type Service struct {
 	nextBootstrapCheckAt time.Duration
 	// claimants holds when each sender of a higher reset count was last asked, and fetches limits those requests.
 	claimants *lru.Cache[identity.ID, time.Duration]
-	fetches   ratelimit.Bucket
+	fetches   ratelimit.SourceLimiter
 	// conflict is the latest list of resets that conflicts with that of the network, or nil.
 	conflict *ring.ResetList
 }
@@ -162,7 +162,7 @@ func (s *Service) extendCheck(peer ring.Contact) {
 }
 
 // CheckPeer compares revisions with peer now.
-func (s *Service) CheckPeer(peer ring.Contact) { s.sendRevision(peer, func() {}) }
+func (s *Service) CheckPeer(peer ring.Contact) { s.sendRevision(peer, rpc.CallOptions{}, func() {}) }
 
 // CheckRandomPeers compares revisions with a few peers now.
 func (s *Service) CheckRandomPeers() { s.compareWithSample(checkSize) }
@@ -184,7 +184,7 @@ func (s *Service) compareWithSample(count int) {
 // compareRevisions first discovers an unknown ID, and that of the supervisor, whose key may have been replaced.
 func (s *Service) compareRevisions(peer ring.Contact, onFailure func()) {
 	if !s.network.IsSupervisor(peer.ID) && peer.ID != (identity.ID{}) {
-		s.sendRevision(peer, onFailure)
+		s.sendRevision(peer, rpc.CallOptions{}, onFailure)
 		return
 	}
 	s.Discover(peer.Address, callTimeout, func(id identity.ID, err error) {
@@ -192,20 +192,23 @@ func (s *Service) compareRevisions(peer ring.Contact, onFailure func()) {
 			onFailure()
 			return
 		}
-		s.sendRevision(ring.Contact{ID: id, Address: peer.Address}, onFailure)
+		s.sendRevision(ring.Contact{ID: id, Address: peer.Address}, rpc.CallOptions{}, onFailure)
 	})
 }
 
-func (s *Service) sendRevision(peer ring.Contact, onFailure func()) {
+// sendRevision applies options to its request, and to the offer that may follow.
+func (s *Service) sendRevision(peer ring.Contact, options rpc.CallOptions, onFailure func()) {
+	options.Timeout = callTimeout
+	requestOptions := options
 	// Each check asks several peers, so none retransmits.
-	request, options := s.describeRevision(), rpc.CallOptions{Timeout: callTimeout, ReplySize: updateSize, Once: !s.network.IsSupervisor(peer.ID)}
-	rpc.Call(s.Transport, peer, request, options, func(reply *message.NetworkRevision, err error) {
+	requestOptions.ReplySize, requestOptions.Once = updateSize, !s.network.IsSupervisor(peer.ID)
+	rpc.Call(s.Transport, peer, s.describeRevision(), requestOptions, func(reply *message.NetworkRevision, err error) {
 		if err != nil {
 			onFailure()
 			return
 		}
 		if offer := s.buildMessage(reply); offer.Update != nil || offer.Resets != nil {
-			s.Transport.Call(peer, offer, rpc.CallOptions{Timeout: callTimeout}, func(message.Message, error) {})
+			s.Transport.Call(peer, offer, options, func(message.Message, error) {})
 		}
 		s.accept(reply)
 	})

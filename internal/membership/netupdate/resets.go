@@ -1,6 +1,7 @@
 package netupdate
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/store"
 )
 
@@ -17,7 +19,7 @@ const (
 	maxClaimants       = 256
 )
 
-// fetchRate limits the requests that claims of a higher reset count cause. A group's colluders cannot use up a burst.
+// fetchRate limits the requests that one source causes by claims of a higher reset count.
 var fetchRate = ratelimit.Rate{Interval: 250 * time.Millisecond, Burst: ring.MaxGroupSize / 2}
 
 // GetResetCount implements transport.ResetCounter.
@@ -30,9 +32,11 @@ func (s *Service) NoteResetCount(sender ring.Contact, count int) {
 	}
 	now := s.env.Now()
 	queriedAt, _ := s.claimants.Peek(sender.ID)
-	if !env.IsRecent(queriedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, fetchRate) {
+	source := cmp.Or(s.GetLink(sender.ID).Address, sender.Address)
+	if !env.IsRecent(queriedAt, now, s.network.Timing.Heartbeat) && s.fetches.Take(now, source, source.IsValid(), fetchRate) {
 		s.claimants.Add(sender.ID, max(now, 1))
-		s.sendRevision(sender, func() {})
+		// Anybody can claim a reset, so the delay of the reply must not count as load.
+		s.sendRevision(sender, rpc.CallOptions{IsNamedByRequester: true, TestsMTU: true}, func() {})
 	}
 }
 
