@@ -162,7 +162,10 @@ func (n *Node) startTransport(options Options) {
 		}
 	}
 	n.tunnel = tunnel.New(tunnelOptions)
-	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{UploadLimit: options.UploadLimit, IsSupervisor: options.Network.IsSupervisor})
+	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{
+		UploadLimit: options.UploadLimit, IsSupervisor: options.Network.IsSupervisor,
+		IsAddressAllowed: func(address netip.Addr) bool { return rpc.IsInNetworkScope(options.Network, address) },
+	})
 	n.tunnel.Attach(n.Transport)
 }
 

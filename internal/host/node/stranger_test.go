@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -11,9 +12,11 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // resetClaimant claims one reset in each message.
@@ -66,4 +69,24 @@ func TestCallsBackToStrangersMeasureNoLoadAndChooseNoGateway(t *testing.T) {
 			assert.Zero(t, chosenCount)
 		})
 	}
+}
+
+func TestPublishedLocalAddressesOfAPublicNetworkGetNoDatagram(t *testing.T) {
+	c := cluster.New(t, cluster.Options{PeerCount: 4, GroupSize: 4, MakeAddress: func(index int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(index), 1}), 4000)
+	}})
+	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+		assert.True(t, rpc.IsInScope(packet.From.Addr(), packet.To.Addr()), "a datagram went to %s", packet.To)
+		c.Deliver(virtual.DefaultDelay, packet)
+	})
+	c.AddPeers(4)
+	c.RunFor(time.Minute)
+	member := c.Peers[0].Status().Contact
+	localRelay := ring.Contact{ID: c.Peers[1].Key.ID(), Address: netip.MustParseAddrPort("192.168.0.1:80")}
+	member.Address, member.Relays = netip.MustParseAddrPort("127.0.0.1:9000"), append([]ring.Contact{localRelay}, member.Relays...)
+	client, isAnswered := c.StartNode(c.AddHost("client", c.MakeAddress(200)), node.Options{Key: identity.GenerateKey(c.Random())}), false
+	client.Transport.Send(member, &message.Heartbeat{})
+	client.Transport.Call(member, &message.Ping{}, rpc.CallOptions{}, func(_ message.Message, err error) { isAnswered = err == nil })
+	c.RunFor(5 * time.Second)
+	assert.True(t, isAnswered, "the public relay still works")
 }

@@ -28,3 +28,19 @@ func IsContactInScope(source, named ring.Contact) bool {
 	}
 	return !isOutOfScope(named) && !slices.ContainsFunc(named.Relays, isOutOfScope)
 }
+
+// IsInNetworkScope reports whether the peers of network may publish address. A loopback or private one is meaningful
+// only where the network file names such a host too. Elsewhere it would point others at their own hosts.
+func IsInNetworkScope(network *ring.Network, address netip.Addr) bool {
+	address = address.Unmap()
+	if IsInScope(netip.Addr{}, address) {
+		return true
+	}
+	isLocalHost := func(host ring.Contact) bool {
+		hostAddress := host.Address.Addr().Unmap()
+		return hostAddress.IsLoopback() || hostAddress.IsValid() && !IsInScope(netip.Addr{}, hostAddress) && !address.IsLoopback()
+	}
+	hosts := append(network.ListSupervisors(), network.Bootstrap...)
+	// Cached routes must also work while no host name can be resolved.
+	return slices.ContainsFunc(hosts, isLocalHost) || !slices.ContainsFunc(hosts, func(host ring.Contact) bool { return host.Address.IsValid() })
+}

@@ -79,7 +79,7 @@ func (t *Endpoint) Call(to ring.Contact, m message.Message, options rpc.CallOpti
 	if options.UsesEphemeralKey {
 		t = t.openEphemeral()
 	}
-	return t.submitCall(&call{contact: to, options: options, onReply: onReply}, m)
+	return t.submitCall(&call{contact: t.restrictContact(to), options: options, onReply: onReply}, m)
 }
 
 func (t *Endpoint) submitCall(c *call, m message.Message) env.Cancel {

@@ -45,6 +45,8 @@ type Options struct {
 	MaxUnknownSenderDelay time.Duration
 	// IsSupervisor, if set, selects the peers that get no congestion probes, because all peers call them.
 	IsSupervisor func(identity.ID) bool
+	// IsAddressAllowed, if set, selects the addresses of contacts that are used. A sender is answered at any address.
+	IsAddressAllowed func(netip.Addr) bool
 	// DeriveKeys, if set, replaces the method of packet.KeyDeriver, so that a cache can outlast the Endpoint.
 	DeriveKeys func(peer identity.ID) (packet.Keys, error)
 }
@@ -63,6 +65,8 @@ type socketState struct {
 	handler func(*rpc.Request)
 	// resetCounter may be nil.
 	resetCounter ResetCounter
+	// isAddressAllowed is that of the Options.
+	isAddressAllowed func(netip.Addr) bool
 
 	// primary is the Endpoint that New has returned. ephemeral is nil until its first use.
 	primary, ephemeral *Endpoint
@@ -112,7 +116,7 @@ func New(e env.Env, key *identity.Key, networkID [32]byte, options Options) *End
 	}
 	secret := drawSecret(e)
 	shared := &socketState{
-		env: e, handler: func(*rpc.Request) {}, networkID: networkID, maxLinks: maxLinks, secret: secret,
+		env: e, handler: func(*rpc.Request) {}, networkID: networkID, maxLinks: maxLinks, secret: secret, isAddressAllowed: options.IsAddressAllowed,
 		cookies: newCookieIssuer(e, secret),
 		limits:  newLimits(e, maxLinks),
 		stats:   Stats{Sent: map[string]Traffic{}, Drops: map[string]uint64{}},
@@ -173,7 +177,7 @@ func (t *Endpoint) Send(to ring.Contact, m message.Message) {
 	}
 	// A heartbeat must also reach a peer that has restarted.
 	_, outgoing.longHeader = m.(*message.Heartbeat)
-	t.sendMessage(to, outgoing)
+	t.sendMessage(t.restrictContact(to), outgoing)
 }
 
 func (t *Endpoint) sendMessage(to ring.Contact, outgoing *transfer) {

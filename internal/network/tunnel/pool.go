@@ -70,18 +70,17 @@ func (p *pool) isSupervisor(address netip.AddrPort) bool {
 // findGateway uses the destination of a datagram to add a missing gateway, which must have the common family.
 // An address that a stranger has named, or sent from, is never dialled.
 func (p *pool) findGateway(destination netip.AddrPort) {
-	isShared := p.isShared(destination)
-	if !isShared && !p.endpoint.IsChosenDestination(destination) {
+	if !p.isOwnDestination(destination) {
 		return
 	}
-	if isShared || p.IsCommonFamily(destination) {
+	if p.IsCommonFamily(destination) || p.isShared(destination) {
 		p.dialIfUseful(destination)
 	}
 	p.findIPv6Gateway(destination)
 }
 
-func (p *pool) isShared(address netip.AddrPort) bool {
-	return p.options.Network.IsBootstrapAddress(address) || p.isSupervisor(address)
+func (t *Tunnel) isShared(address netip.AddrPort) bool {
+	return t.options.Network.IsBootstrapAddress(address) || t.options.Network.IsSupervisorAddress(address)
 }
 
 // countStreams returns the streams in the family of address. Shared ones count only against each other, or else the

@@ -60,7 +60,7 @@ func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHand
 	}
 	isDuplicate := s.byRemote[remote] != nil || s.byCircuit[id] != nil
 	isOverShare := s.sourceCounts[ratelimit.GetSource(remote)] >= maxSourceStreams && 2*len(s.byRemote) >= maxStreams
-	if isDuplicate || isOverShare || len(s.byRemote) >= maxStreams && !s.evictIdleStream() {
+	if isDuplicate || isOverShare || len(s.byRemote) >= maxStreams && !s.evictStream(ratelimit.GetSource(remote)) {
 		return nil
 	}
 	incoming := &incomingStream{server: s, stream: stream, remote: remote, circuit: id}
@@ -71,15 +71,22 @@ func (s *server) accept(remote netip.AddrPort, stream env.Stream) env.StreamHand
 	return incoming
 }
 
-// evictIdleStream closes the least recently used stream, if that has been idle for long enough.
-func (s *server) evictIdleStream() bool {
-	oldest := slices.MinFunc(slices.Collect(maps.Values(s.byRemote)), func(a, b *incomingStream) int {
+// evictStream makes room for a stream of source. It closes the least recently used stream if that has been idle for long
+// enough, or else that of the largest source, if it would still have no fewer streams than source.
+func (s *server) evictStream(source netip.Prefix) bool {
+	streams := slices.Collect(maps.Values(s.byRemote))
+	compareUse := func(a, b *incomingStream) int {
 		return cmp.Or(cmp.Compare(a.idle.usedAt, b.idle.usedAt), a.remote.Compare(b.remote))
-	})
-	if s.Now()-oldest.idle.usedAt < evictionIdleTime {
-		return false
 	}
-	oldest.HandleClose()
+	countStreams := func(i *incomingStream) int { return s.sourceCounts[ratelimit.GetSource(i.remote)] }
+	evicted := slices.MinFunc(streams, compareUse)
+	if s.Now()-evicted.idle.usedAt < evictionIdleTime {
+		evicted = slices.MinFunc(streams, func(a, b *incomingStream) int { return cmp.Or(countStreams(b)-countStreams(a), compareUse(a, b)) })
+		if s.sourceCounts[source]+1 >= countStreams(evicted) {
+			return false
+		}
+	}
+	evicted.HandleClose()
 	return true
 }
 

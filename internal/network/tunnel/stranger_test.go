@@ -82,3 +82,69 @@ func TestGatewayCannotClaimALocalSource(t *testing.T) {
 	}
 	assert.EqualValues(t, 1, client.transport.Stats().Received.Datagrams)
 }
+
+func makeCarrierAddress(port int) netip.AddrPort {
+	return netip.AddrPortFrom(virtual.MakeAddress(5000).Addr(), uint16(1000+port))
+}
+
+func TestStrayDatagramsWithdrawNoAddress(t *testing.T) {
+	n := newTestNetwork(t, virtual.MakeAddress)
+	home, callers := n.addHomeProcess(RolePeer), n.addPeers(300)
+	for index := range 2 * maxMappings {
+		home.Receive(virtual.MakeAddress(1000+index), []byte{0})
+		home.Receive(makeCarrierAddress(index), []byte{byte(packet.FormProbe)})
+		n.RunFor(time.Millisecond)
+	}
+	assert.Len(t, home.mappings.usedAt, maxSourceMappings+maxSurplusMappings)
+	for _, caller := range callers {
+		require.Len(t, caller.ping(home), 1)
+	}
+	assert.False(t, home.HasTooManyCallers())
+	n.RunFor(mappingLifetime + time.Second)
+	require.Len(t, callers[0].ping(home), 1)
+	require.Len(t, n.addPeers(1)[0].ping(home), 1)
+	assert.Zero(t, home.mappings.surplusCount)
+}
+
+func TestAllCallersBehindOneCarrierAddressReachAPeerWithAForwardedPort(t *testing.T) {
+	n := newTestNetwork(t, virtual.MakeAddress)
+	home, relay := n.addHomeProcess(RolePeer), n.addPeers(1)[0]
+	home.transport.Send(relay.getContact(), &message.Heartbeat{})
+	n.RunFor(time.Second)
+	contact := home.getContact()
+	contact.Relays, n.makeAddress = []ring.Contact{relay.getContact()}, makeCarrierAddress
+	answerCount, directCount := 0, 0
+	for range maxMappings {
+		rpc.Call(n.addProcess(RoleClient).transport, contact, &message.Ping{}, rpc.CallOptions{Timeout: 2 * time.Second}, func(pong *message.Pong, err error) {
+			if assert.NoError(t, err) {
+				answerCount++
+				if pong.Observed.IsValid() {
+					directCount++
+				}
+			}
+		})
+		n.RunFor(10 * time.Millisecond)
+	}
+	n.RunFor(2 * time.Second)
+	assert.Equal(t, maxMappings, answerCount)
+	assert.GreaterOrEqual(t, directCount, maxSourceMappings+maxSurplusMappings)
+	assert.False(t, home.HasTooManyCallers())
+}
+
+func TestFewAddressesCannotHoldAllStreamsOfAGateway(t *testing.T) {
+	n := newTestNetwork(t, virtual.MakeAddress)
+	gateway := n.addPeers(1)[0]
+	openStreams := func() {
+		for index := range 5 * maxPeerStreams {
+			gateway.accept(netip.AddrPortFrom(virtual.MakeAddress(1000+index/maxPeerStreams).Addr(), uint16(n.Random().Uint32())), &testStream{})
+		}
+	}
+	openStreams()
+	require.Len(t, gateway.server.byRemote, maxPeerStreams)
+	client := n.addBlockedClient()
+	startedAt := n.Now()
+	require.Len(t, client.ping(gateway), 1)
+	openStreams()
+	require.Len(t, client.ping(gateway), 1)
+	assert.Less(t, n.Now()-startedAt, time.Second)
+}

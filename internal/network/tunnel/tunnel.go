@@ -91,7 +91,7 @@ type Tunnel struct {
 // New returns a Tunnel. Attach must follow before the first datagram.
 func New(options Options) *Tunnel {
 	t := &Tunnel{Env: options.Env, options: options, aliases: newAliasTable(options.Env)}
-	t.server, t.mappings.usedAt = newServer(t), map[flow]time.Duration{}
+	t.server, t.mappings = newServer(t), mappingTable{usedAt: map[flow]time.Duration{}, sourceCounts: map[netip.Prefix]int{}}
 	if options.Streams != nil && options.Role != RoleSupervisor {
 		t.client = newClient(t)
 	}
@@ -128,13 +128,15 @@ func (t *Tunnel) Send(to netip.AddrPort, datagram []byte) {
 
 // Receive handles one datagram from the UDP socket.
 func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
-	if !t.reserveMapping(flow{remote: from}, maxUDPMappings) {
+	p, isEnvelope := parseEnvelope(datagram)
+	// A malformed datagram gets no answer, and so needs no mapping.
+	if _, isValid := packet.ParseHeader(datagram); (isValid || isEnvelope) && t.tryMapping(flow{remote: from}, maxUDPMappings) == mappingTableFull {
 		t.mappings.refusedCallerAt = t.Now()
 	}
 	if t.client != nil && t.IsCommonFamily(from) {
 		t.client.confirmUDP(from)
 	}
-	switch p, isEnvelope := parseEnvelope(datagram); {
+	switch {
 	case !isEnvelope:
 		t.endpoint.Receive(from, datagram)
 	case p.kind == packet.FormProbe:

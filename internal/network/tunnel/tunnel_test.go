@@ -151,7 +151,8 @@ func TestServerLimitsStreams(t *testing.T) {
 	}
 	oneHost := func(index int) netip.AddrPort { return netip.AddrPortFrom(makeIPv6Address(1).Addr(), uint16(index)) }
 	assert.Equal(t, maxPeerStreams/2, countAccepted(oneHost))
-	assert.Equal(t, maxPeerStreams/2, countAccepted(virtual.MakeAddress))
+	assert.Equal(t, maxPeerStreams-1, countAccepted(virtual.MakeAddress), "the host keeps one stream, like each other source")
+	assert.Len(t, peer.server.byRemote, maxPeerStreams)
 	peer.network.RunFor(evictionIdleTime)
 	assert.Equal(t, maxPeerStreams, countAccepted(func(index int) netip.AddrPort { return virtual.MakeAddress(1000 + index) }))
 	assert.Len(t, peer.server.byRemote, maxPeerStreams)
