@@ -1,6 +1,9 @@
 package pollen
 
 import (
+	"fmt"
+	"io"
+
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyfile"
 	"pollen.example/pollen/internal/format/record"
@@ -50,6 +53,9 @@ func (k *Key) Seed() [32]byte { return (*identity.Key)(k).Seed() }
 
 // String names the owner and omits the secret, so that a key is safe to log.
 func (k *Key) String() string { return "key of " + k.Owner().String() }
+
+// Format prints the result of [Key.String] for every verb, including %#v and %x. A Key value is covered too.
+func (k Key) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, k.String()) }
 
 // Sign returns draft with Owner, ValueHash and Signature set, without using the network. Any
 // client can then publish it. See [Client.GetNextSequence] for the sequence number.

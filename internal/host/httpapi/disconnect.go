@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net"
+	"syscall"
 )
 
 type connectionKey struct{}
@@ -25,13 +26,13 @@ func withDisconnectCheck(parent context.Context) (context.Context, context.Cance
 }
 
 func (c disconnectContext) Err() error {
-	if connection, isTCP := c.Value(connectionKey{}).(*net.TCPConn); isTCP && isDisconnected(connection) {
+	if connection, isTCP := c.Value(connectionKey{}).(syscall.Conn); isTCP && isDisconnected(connection) {
 		c.cancel()
 	}
 	return c.Context.Err()
 }
 
-func isDisconnected(connection *net.TCPConn) (isClosed bool) {
+func isDisconnected(connection syscall.Conn) (isClosed bool) {
 	raw, err := connection.SyscallConn()
 	return err != nil || raw.Control(func(socket uintptr) { isClosed = isClosedByClient(socket) }) != nil || isClosed
 }

@@ -8,13 +8,11 @@ import (
 	"net/http"
 	"strings"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 // Anyone who reaches the monitoring port may use it, so its costs are bounded.
 const (
-	maxMonitoringConnections = 32
+	maxMonitoringConnections = 64
 	maxMonitoringHeaderSize  = 8 << 10
 	// monitoringTimeout closes a connection that sends no request, and ends a slow response.
 	monitoringTimeout = 10 * time.Second
@@ -42,8 +40,9 @@ func StartMonitoring(address string, routes []Route, logger *slog.Logger) (*Serv
 	}
 	// An idle connection would hold one of the few that are allowed.
 	server.SetKeepAlivesEnabled(false)
+	limited := limitAnonymousConnections(listener, maxMonitoringConnections, maxMonitoringConnections*maxMonitoringHeaderSize)
 	go func() {
-		if err := server.Serve(netutil.LimitListener(listener, maxMonitoringConnections)); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("metrics are no longer served", "error", err)
 		}
 	}()

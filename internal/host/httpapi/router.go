@@ -134,8 +134,12 @@ func (rt *router) dispatch(w http.ResponseWriter, r *http.Request) error {
 	}
 	addProof(w, r, rt.token)
 	route, allowedMethods := rt.findRoute(r)
+	isAuthorized := rt.isAuthorized(r)
+	if connection, isTracked := r.Context().Value(connectionKey{}).(*trackedConnection); isTracked && isAuthorized {
+		connection.release()
+	}
 	switch {
-	case (route == nil || !route.IsPublic) && !rt.isAuthorized(r):
+	case (route == nil || !route.IsPublic) && !isAuthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return NewProblem(http.StatusUnauthorized, "unauthorized", `send "Authorization: Bearer TOKEN" with the token from the file %s in the data directory`, TokenFileName)
 	case route == nil && len(allowedMethods) > 0:

@@ -39,6 +39,9 @@ const (
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 2 * time.Second
 	maxHeaderSize   = 1 << 20
+	// Any local program can connect, so the connections that have not sent the token yet share these limits.
+	maxAnonymousConnections = 4096
+	maxAnonymousBytes       = 8 * maxHeaderSize
 )
 
 // Endpoint is the location and the credential of a running API.
@@ -84,7 +87,7 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	}
 	server.RegisterOnShutdown(cancelRequests)
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(limitAnonymousConnections(listener, maxAnonymousConnections, maxAnonymousBytes)); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("API stopped", "error", err)
 		}
 	}()
@@ -115,7 +118,7 @@ func FindEndpoint(dataDirectory string) (Endpoint, error) {
 }
 
 func limitSendBuffer(connection net.Conn, state http.ConnState) {
-	if tcp, isTCP := connection.(*net.TCPConn); isTCP && state == http.StateNew {
+	if tcp, isTCP := connection.(*trackedConnection); isTCP && state == http.StateNew {
 		_ = tcp.SetWriteBuffer(sendBufferSize) // The connection works with any buffer.
 	}
 }

@@ -1,0 +1,96 @@
+package httpapi
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+)
+
+// anonymousListener limits the connections that have not shown a token. It makes room by closing one of them, because
+// a new connection that waited would let idle ones keep everybody out.
+type anonymousListener struct {
+	*net.TCPListener
+	// maxByteCount limits what all of them have sent, of which the server buffers several copies.
+	maxConnectionCount, maxByteCount int
+
+	mutex sync.Mutex
+	// connections holds the oldest first.
+	connections []*trackedConnection
+	byteCount   int
+}
+
+// trackedConnection is a connection of an anonymousListener, whose mutex guards byteCount and isReleased.
+type trackedConnection struct {
+	*net.TCPConn
+	listener   *anonymousListener
+	source     netip.Addr
+	byteCount  int
+	isReleased bool
+}
+
+func limitAnonymousConnections(listener net.Listener, maxConnectionCount, maxByteCount int) net.Listener {
+	return &anonymousListener{TCPListener: listener.(*net.TCPListener), maxConnectionCount: maxConnectionCount, maxByteCount: maxByteCount}
+}
+
+// Accept closes the oldest connection of the source that has the most, if there are too many.
+func (l *anonymousListener) Accept() (net.Conn, error) {
+	socket, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
+	accepted := &trackedConnection{TCPConn: socket, listener: l, source: remote.AddrPort().Addr()}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connections = append(l.connections, accepted)
+	if len(l.connections) > l.maxConnectionCount {
+		sourceCounts := map[netip.Addr]int{}
+		for _, c := range l.connections {
+			sourceCounts[c.source]++
+		}
+		l.evictLargestLocked(func(c *trackedConnection) int { return sourceCounts[c.source] })
+	}
+	return accepted, nil
+}
+
+// evictLargestLocked closes the oldest of the connections with the highest result of getSize.
+func (l *anonymousListener) evictLargestLocked(getSize func(*trackedConnection) int) {
+	evicted := slices.MaxFunc(l.connections, func(a, b *trackedConnection) int { return cmp.Compare(getSize(a), getSize(b)) })
+	evicted.releaseLocked()
+	_ = evicted.TCPConn.Close() // Its next read reports that to the server.
+}
+
+func (c *trackedConnection) Read(buffer []byte) (int, error) {
+	size, err := c.TCPConn.Read(buffer)
+	l := c.listener
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !c.isReleased {
+		c.byteCount, l.byteCount = c.byteCount+size, l.byteCount+size
+		for l.byteCount > l.maxByteCount {
+			l.evictLargestLocked(func(other *trackedConnection) int { return other.byteCount })
+		}
+	}
+	return size, err
+}
+
+func (c *trackedConnection) Close() error {
+	c.release()
+	return c.TCPConn.Close()
+}
+
+// release exempts c from the limits.
+func (c *trackedConnection) release() {
+	c.listener.mutex.Lock()
+	defer c.listener.mutex.Unlock()
+	c.releaseLocked()
+}
+
+func (c *trackedConnection) releaseLocked() {
+	if l := c.listener; !c.isReleased {
+		c.isReleased, l.byteCount = true, l.byteCount-c.byteCount
+		l.connections = slices.DeleteFunc(l.connections, func(other *trackedConnection) bool { return other == c })
+	}
+}
