@@ -38,7 +38,10 @@ type writer struct {
 	running *runningCommit
 	// needsHeader is set until a new disk has a header. The header precedes all data, so data
 	// without a header always means damage.
-	needsHeader                        bool
+	needsHeader bool
+	// isHeaderUnsynced is set until the first commit starts. Open may have read a header whose sync had failed, which
+	// only another write makes durable.
+	isHeaderUnsynced                   bool
 	isLazyCommitSet, isUrgentCommitSet bool
 	commitErr                          error
 }
@@ -83,7 +86,9 @@ func (s *Store) checkWritable() error {
 	return s.permanentErr
 }
 
-func (s *Store) hasChanges() bool { return len(s.pending) > 0 || len(s.changedStates) > 0 }
+func (s *Store) hasChanges() bool {
+	return len(s.pending) > 0 || len(s.changedStates) > 0 || s.isHeaderUnsynced
+}
 
 func (s *Store) appendPending(kind frameKind, payload wire.Value) (at location) {
 	if s.pending == nil {
@@ -142,7 +147,7 @@ func (s *Store) startCommit() {
 		s.pending, s.waiters, s.pendingOffset = nil, nil, s.pendingOffset+int64(len(next.Data))
 	}
 	next.Start, next.Header = s.logStart, header{s.logStart, s.pendingOffset}.encode()
-	s.running = next
+	s.running, s.isHeaderUnsynced = next, false
 	s.submitCommit()
 }
 

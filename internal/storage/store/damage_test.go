@@ -82,12 +82,13 @@ func TestDamageBeyondAStaleHeaderIsDetected(t *testing.T) {
 	require.EqualValues(t, 3, entry.Version.Sequence)
 }
 
-func TestSyncCoversACommitThatACrashLeftBeyondTheHeader(t *testing.T) {
+func TestSyncCoversAWriteThatACrashLeftBeyondTheHeader(t *testing.T) {
 	f := newFixture(t, 1)
 	putRecords(t, f.Store, 1, 1, 100)
 	f.waitForSync()
 	f.memory.durable.header = header{}.encode()
 	f.restart()
+	putRecords(t, f.Store, 1, 1, 100)
 	f.waitForSync()
 	f.memory.Truncate(50)
 	f.restart()

@@ -6,7 +6,8 @@ import "time"
 // released from its start. Log offsets are never reused. All methods and callbacks run on the
 // thread of the Store.
 type Disk interface {
-	// Load returns what the disk holds, all of which is durable when it returns.
+	// Load returns what the disk holds. The log is durable up to the header's end. The rest of it, and the header
+	// itself, may be the remains of a failed commit that no sync will write.
 	Load() (Contents, error)
 	// Read fills buffer from the log at offset. Missing bytes read as zero.
 	Read(buffer []byte, offset int64) error

@@ -17,7 +17,8 @@
 // A commit is atomic. It syncs the log and then the header, so that damage to any acknowledged byte
 // is detected. A store that is damaged at its start keeps its valid records and discards all state
 // blobs, the peer's identity among them. One that finds damage while it runs acknowledges nothing
-// more. A commit that fails, as on a full disk, is retried while reads continue.
+// more. A commit that fails, as on a full disk, is retried while reads continue. After a restart, the log ends
+// where the header says, and the first Sync writes the header again, so nothing relies on a page whose writeback failed.
 //
 // Compaction copies the live frames and removes the old files. It works on an eighth of the log at a
 // time, which bounds the free space that it needs. It also runs on a timer, so that replaced and deleted values leave the files.

@@ -49,13 +49,14 @@ func (s *Store) load(contents Contents) error {
 	if isHeaderLost {
 		h = header{contents.Start, contents.End}
 	}
-	log := &scanner{disk: s.disk, end: max(contents.End, h.synced), isFormat1: version == oldestFormatVersion}
-	if contents.MarkerOffset > h.synced {
-		// A backup has overwritten the files. Any that follow its end are from after it.
-		log.end = h.synced
+	// What follows the header's end was never acknowledged, and after a failed sync only the page cache holds it.
+	log := &scanner{disk: s.disk, end: h.synced, isFormat1: version == oldestFormatVersion}
+	// If the marker is ahead, a backup has overwritten the files, and any that follow its end are from after it.
+	if log.isFormat1 && contents.MarkerOffset <= h.synced {
+		log.end = max(contents.End, h.synced)
+		log.end = log.findCommittedEnd(h.synced)
 	}
-	log.end = log.findCommittedEnd(h.synced)
-	s.logStart, s.pendingOffset = h.start, log.end
+	s.logStart, s.pendingOffset, s.isHeaderUnsynced = h.start, log.end, true
 	checksum, err := s.replay(log)
 	if err != nil {
 		return err
@@ -75,9 +76,6 @@ func (s *Store) load(contents Contents) error {
 			s.SetState(name, s.State(name))
 		}
 		s.resetStates(checksum)
-	case log.end > h.synced:
-		// The header must cover the last commit before a Sync acknowledges it.
-		s.appendPending(frameCommit, nil)
 	}
 	s.isRestored = !s.isDamaged && s.detectRestore(contents.Evidence, h.synced)
 	if s.isRestored && (contents.MarkerOffset > h.synced || s.State(fingerprintStateName) != nil) {
@@ -179,12 +177,12 @@ type scanner struct {
 	isFormat1, hasUnreadableBlock bool
 }
 
-// findCommittedEnd returns the end of the last commit after offset that is known to have been
-// durable. What follows it is a torn tail, whose values may embed frames. Only format 1 acknowledged
-// commits beyond the header, so only there does a commit with a gap count if a later one was started.
+// findCommittedEnd returns the end of the last commit after offset in a log of format 1, which acknowledged commits
+// beyond the header. A commit with a gap counts if a later one was started. What follows the result is a torn tail,
+// whose values may embed frames.
 func (s *scanner) findCommittedEnd(offset int64) int64 {
 	committedEnd, hasGap := offset, false
-	for offset < s.end && (!hasGap || s.isFormat1) {
+	for offset < s.end {
 		f := s.readFrame(offset)
 		if f == nil {
 			hasGap = true
