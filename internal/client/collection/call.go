@@ -100,6 +100,8 @@ type Call struct {
 	// target is the tally whose members the call asks.
 	target    *Tally
 	exchanges []*exchange
+	// hasQueried is set before the first query or delegation is sent. Votes outlast their exchanges, so it is never cleared.
+	hasQueried bool
 	// valueSources holds the members that were asked for the value alone, with that round plus 1.
 	valueSources map[identity.ID]int
 	hedger       *fanout.Hedger

@@ -218,5 +218,6 @@ func (c *Call) noteAttempt(d *delegation) {
 	state.latest, state.isQueued, state.responsive = d, false, identity.ID{}
 	state.attemptCount++
 	state.totalCount++
+	c.hasQueried = true
 	c.AddCleanup(d.releaseCall)
 }

@@ -72,7 +72,7 @@ func (c *Call) send(receiver ring.Contact, a assignment) {
 	x := &exchange{assignment: a, call: c, receiver: receiver, requested: c.target, round: c.round, sentAt: c.collector.env.Now()}
 	x.queueDelay = c.collector.transport.GetQueueDelay()
 	timeout := x.estimateTimeout()
-	x.request, c.exchanges = c.hedger.Add(timeout), append(c.exchanges, x)
+	x.request, c.exchanges, c.hasQueried = c.hedger.Add(timeout), append(c.exchanges, x), true
 	header := message.QueryHeader{Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: a.level}
 	if c.target != nil {
 		header.Ref = c.target.Config().Ref

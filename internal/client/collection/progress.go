@@ -24,7 +24,7 @@ func (c *Call) GetDigest() ring.Hash { return c.digest }
 func (c *Call) GetDuration() time.Duration { return c.collector.env.Now() - c.startedAt }
 
 // HasQueried reports whether c may have sent a query.
-func (c *Call) HasQueried() bool { return c.delegate.totalCount > 0 || len(c.exchanges) > 0 }
+func (c *Call) HasQueried() bool { return c.hasQueried }
 
 // CountVotes returns the number of votes in the target and in unknown configurations.
 func (c *Call) CountVotes() int {

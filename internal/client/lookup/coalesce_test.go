@@ -1,17 +1,21 @@
 package lookup_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 func TestSimultaneousGetsShareOneRead(t *testing.T) {
@@ -47,6 +51,50 @@ func TestGetNeverSharesVotesThatPrecedeIt(t *testing.T) {
 		c.RunFor(lookup.DefaultTimeout)
 		require.Equal(c.T, 200, doneCount)
 	})
+}
+
+// The late votes complete the quorum of a read that has scheduled its next round, and the read checks an expiry.
+func TestGetDoesNotShareAReadThatHasStartedAnotherRound(t *testing.T) {
+	slowtest.Skip(t)
+	const checkDelay = 700 * time.Millisecond
+	for stall := 1200 * time.Millisecond; stall < 2000*time.Millisecond; stall += 25 * time.Millisecond {
+		c := static.New(t)
+		members := c.AddMembers(64)
+		reader := c.AddReader(c.StartGroup("*", 1, members))
+		reader.Delay = 150 * time.Millisecond
+		storeVersion := func(sequence uint64, holders []*static.Peer) *record.Record {
+			stored := c.Sign(record.Record{Name: "presence", Sequence: sequence, ExpiresAt: math.MaxUint32})
+			c.StoreRecord(stored, holders)
+			return stored
+		}
+		first := storeVersion(1, members)
+		for range 5 {
+			c.RequireRecord(reader, first)
+		}
+		// After a recent failed round, the read would start with a few probes.
+		c.RunFor(6 * time.Second)
+		stallEnd := c.Now() + stall
+		for slot, member := range members {
+			member.Intercept = func(request *rpc.Request) bool {
+				resumeAt := stallEnd
+				if read, isRead := request.Message.(*message.Read); isRead && read.Deadline != 0 {
+					resumeAt += checkDelay
+				} else if slot >= 22 {
+					return false
+				}
+				if c.Now() < resumeAt {
+					c.After(resumeAt-c.Now(), func() { member.Mux.Dispatch(request) })
+				}
+				return c.Now() < resumeAt
+			}
+		}
+		reader.Client.Get(first.Key(), lookup.GetOptions{}, func(lookup.GetResult) {})
+		c.RunFor(400 * time.Millisecond)
+		reader.Client.Remember(storeVersion(2, members), false)
+		c.RunFor(stallEnd + checkDelay - c.Now())
+		latest := storeVersion(3, members)
+		assert.Equal(t, lookup.GetResult{Record: latest}, c.Get(reader, first.Key()), "stall of %v", stall)
+	}
 }
 
 func TestSharedReadKeepsTimeoutAndCancellationOfEachGet(t *testing.T) {
