@@ -207,6 +207,9 @@ func (d *VoteDelta) Code(c *wire.Codec) {
 	c.Require(len(d.Votes) == bits.OnesCount32(d.Differing), "vote count differs from the bitmap")
 }
 
+// IsWithin reports whether d votes only on the first keyCount keys.
+func (d *VoteDelta) IsWithin(keyCount int) bool { return bits.Len32(d.Differing) <= keyCount }
+
 // GetVote returns the vote on the key with index, where base holds the leader's votes.
 func (d *VoteDelta) GetVote(base []Vote, index int) *Vote {
 	if d.Differing>>index&1 == 0 {
@@ -255,6 +258,18 @@ func (m *ReadResult) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Base, MaxReadKeys)
 	wire.Slice(c, &m.Sets, ring.MaxGroupSize)
 	m.Proof.Code(c)
+}
+
+// IsMinimal reports whether m holds only votes on keyCount keys, and one for each voter and key.
+func (m *ReadResult) IsMinimal(keyCount int) bool {
+	var seen ring.Slots
+	for _, set := range m.Sets {
+		if set.Voters == 0 || set.Voters&seen != 0 || !set.IsWithin(keyCount) {
+			return false
+		}
+		seen |= set.Voters
+	}
+	return len(m.Base) == keyCount && seen == m.Proof.Voters
 }
 
 // Verify returns the members of config whose votes on subject are authentic for reader. A slot counts in its first set only.

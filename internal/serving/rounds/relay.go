@@ -139,10 +139,14 @@ func (s *Server) handleRelayedResults(request *rpc.Request, m *message.RelayedRe
 		}
 		state := &s.openPeer(request.From).asLeader
 		state.share, state.advertisedAt = m.Share, s.env.Now()
-		if answer.Result == nil {
+		switch {
+		case answer.Result == nil:
 			s.handleDecline(r)
-		} else {
+		case answer.Result.IsMinimal(len(r.read.Keys)):
 			s.handleResult(r, answer.Result)
+		default:
+			// The entry would upload the padding to each client.
+			s.handleFailure(r, 2*lossWeight)
 		}
 	}
 }
@@ -214,7 +218,7 @@ func (s *Server) findResultConfig(read *servedRead, result *message.ReadResult) 
 
 // isCompleteResult reports whether result would decide read if its votes are authentic.
 func (s *Server) isCompleteResult(read *servedRead, result *message.ReadResult) bool {
-	if len(result.Base) != len(read.Keys) || s.findResultConfig(read, result) == nil {
+	if s.findResultConfig(read, result) == nil {
 		return false
 	}
 	useful := listUseful(read, result, s.castVotes(&read.ReadSubject, read.config.Ref))

@@ -169,7 +169,7 @@ func (r *round) queryMember(slot int, request *message.Round, isCounted bool) {
 			r.candidates, r.withheld = append(r.candidates, r.withheld...), nil
 		}
 		switch {
-		case err != nil || r.answered.Has(slot):
+		case err != nil || r.answered.Has(slot) || !r.matchesReads(reply):
 		case !reply.NeedsKeys && (len(reply.Deltas) == 0 || reply.KeyHash == r.keyHash):
 			voter.addReplyTime(s.env.Now() - sentAt)
 			r.addVotes(slot, reply)
@@ -181,6 +181,16 @@ func (r *round) queryMember(slot int, request *message.Round, isCounted bool) {
 		}
 		r.advance()
 	})
+}
+
+// matchesReads reports whether reply votes only on keys of the reads. No tag covers other votes, and each result would carry them.
+func (r *round) matchesReads(reply *message.RoundReply) bool {
+	for index := range reply.Deltas {
+		if index >= len(r.reads) || !reply.Deltas[index].IsWithin(len(r.reads[index].Keys)) {
+			return false
+		}
+	}
+	return true
 }
 
 // addVotes records the reply of slot in each result.
