@@ -151,6 +151,8 @@ type Pull struct {
 	LockRound uint64
 
 	NeedsProposal, NeedsActivation, NeedsCountersignature bool
+	// ProofSize accompanies NeedsCountersignature. It is the encoded size of the sender's proof, or 0 from an older build.
+	ProofSize uint32
 }
 
 // Inventory lists the statements of one kind that the sender of a Pull holds.
@@ -177,6 +179,9 @@ func (m *Pull) Code(c *wire.Codec) {
 	})
 	wire.Uint(c, &m.LockRound)
 	c.Flags(&m.NeedsLock, &m.NeedsProposal, &m.NeedsActivation, &m.NeedsCountersignature)
+	if m.NeedsCountersignature && c.HasMore() {
+		wire.Uint(c, &m.ProofSize)
+	}
 }
 
 // Describe asks for the Description of a configuration. The reply is Ack if it is unknown.

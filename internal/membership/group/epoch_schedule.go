@@ -6,7 +6,6 @@ import (
 	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/membership/candidates"
 	"pollen.example/pollen/internal/membership/planner"
 	"pollen.example/pollen/internal/membership/timing"
@@ -157,9 +156,4 @@ func (m *membership) hasManyVacancies(proposal *message.Proposal) bool {
 // colluders may have taken another third.
 func (m *membership) isSlackLow(missing ring.Slots) bool {
 	return missing.Count() > (m.config.FaultLimit()+1)/3
-}
-
-func (m *membership) isProofFull() bool {
-	stepCount := len(m.proof.Steps)
-	return stepCount >= ring.MaxProofSteps-2 || stepCount > 1 && len(wire.Encode(m.proof)) > ring.MaxProofSize
 }

@@ -85,6 +85,9 @@ func (g *Manager) pullFrom(member ring.Contact, v *view, kinds []ring.ClaimKind)
 		NeedsActivation:       !v.isActive() && v.isComplete(),
 		NeedsCountersignature: v.proof != nil && len(v.proof.Steps) > 0,
 	}
+	if request.NeedsCountersignature {
+		request.ProofSize = uint32(measureProof(v.proof))
+	}
 	// The plans for a recovered group depend on its lock.
 	if m := v.member; m != nil && (m.isAgreeing() || m.config.Origin == ring.OriginRecovery && len(m.successors) == 0) {
 		request.NeedsLock, request.LockRound, request.NeedsProposal = true, m.agreement.GetState().GetLockRound(), m.agreement.GetProposal() == nil
@@ -120,6 +123,7 @@ func (g *Manager) handlePull(request *rpc.Request, pull *message.Pull) {
 	if pull.NeedsCountersignature && v.proof != nil && len(v.proof.Steps) == 0 {
 		update.Countersignature = &v.proof.Signature
 	}
+	g.correctProof(v, request.From, pull)
 	if m := v.member; m != nil {
 		if state := m.agreement.GetState(); pull.NeedsLock && state.GetLockRound() > pull.LockRound && len(update.Certificates) == 0 {
 			update.Lock = state.Lock

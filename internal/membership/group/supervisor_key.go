@@ -26,9 +26,9 @@ func (v *view) hasOldSignature(network *ring.Network) bool {
 	return !v.signatureCheck.isCurrent
 }
 
-// isBetterProof reports whether the verified proof is shorter than that of v, or replaces the signature of an old key.
+// isBetterProof reports whether the verified proof is smaller than that of v, or replaces the signature of an old key.
 func (v *view) isBetterProof(proof *ring.Proof, network *ring.Network) bool {
-	if v.proof == nil || len(proof.Steps) < len(v.proof.Steps) {
+	if v.proof == nil || measureProof(proof) < measureProof(v.proof) {
 		return true
 	}
 	return proof.Signature != v.proof.Signature && v.hasOldSignature(network) && proof.HasCurrentSignature(network)

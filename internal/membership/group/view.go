@@ -50,6 +50,7 @@ func (g *Manager) internView(config *ring.Config) *view {
 func (g *Manager) internDescription(description *message.Description) *view {
 	v := g.internView(description.Config)
 	if proof := description.Proof; proof != nil {
+		proof = g.rebaseProof(v, proof)
 		if v.isBetterProof(proof, g.network) {
 			v.proof = proof
 		}
