@@ -18,7 +18,8 @@ const Supported Set = 0
 
 const (
 	maxVersionLength = 64
-	unknownVersion   = "unknown"
+	// UnknownVersion stands for a missing or unprintable version.
+	UnknownVersion = "unknown"
 )
 
 var (
@@ -59,7 +60,7 @@ func (b *Build) Code(c *wire.Codec) {
 
 func sanitizeVersion(text string) string {
 	if !versionPattern.MatchString(text) {
-		return unknownVersion
+		return UnknownVersion
 	}
 	return text[:min(len(text), maxVersionLength)]
 }

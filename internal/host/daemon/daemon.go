@@ -13,6 +13,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/fileio"
+	"pollen.example/pollen/internal/format/capabilities"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyfile"
 	"pollen.example/pollen/internal/format/ring"
@@ -97,7 +98,7 @@ func (d *Daemon) start(options Options) (err error) {
 	}
 	cache := newRouteCache(options.DataDirectory, d.network.ID, d.logger)
 	nodeOptions := node.Options{
-		Env: d.loop, Streams: d.openStreams(options.Streams, !options.ClientOnly),
+		Env: d.loop, Version: capabilities.GetVersion(), Streams: d.openStreams(options.Streams, !options.ClientOnly),
 		Network: d.network, Key: key, Store: d.store, ClientOnly: options.ClientRole, Routes: append(cache.load(), options.Routes...),
 		UploadLimit: options.UploadLimit, PublicAddress: options.PublicAddress, IsLocalAddress: options.IsLocalAddress, NeedsMapping: options.NeedsMapping,
 		OnNetworkUpdate: func() {

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 
@@ -33,6 +34,8 @@ type Options struct {
 	Env     env.Env
 	Network *ring.Network
 	Key     *identity.Key
+	// Version is the one that a peer advertises. A simulation leaves it empty, because its length would change the trace.
+	Version string
 	// Streams carry the datagrams where UDP is blocked. They may be nil.
 	Streams env.Streams
 	// Store is nil for a client, which holds no slots and does not register.
@@ -192,7 +195,7 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	n.enrollment = registration.New(e, wrappedTransport, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.searchForSupervisor,
 		StartLeaseRequest: n.Groups.StartLeaseRequest,
-		Build:             capabilities.Build{Version: capabilities.GetVersion(), Capabilities: capabilities.Supported},
+		Build:             capabilities.Build{Version: cmp.Or(options.Version, capabilities.UnknownVersion), Capabilities: capabilities.Supported},
 	})
 	monitorOptions := n.buildMonitorOptions(options)
 	n.startMonitor = func() *nat.Monitor { return nat.New(e, wrappedTransport, mux, monitorOptions) }

@@ -16,6 +16,7 @@ type takeover struct {
 	// hasTakenOver is set if the member became ready in this process.
 	hasTakenOver                                      bool
 	cancelTakeover, cancelLateTakeover, cancelCatchUp env.Cancel
+	survivors                                         []Survivors
 }
 
 // acquireState starts the transfers that the member needs before it may vote.
@@ -98,11 +99,12 @@ func (m *membership) takeOverFrom(predecessor *view, onThreshold, onDone func())
 	if predecessor.member != nil {
 		expected &^= predecessor.member.getReports().ListFailed()
 	}
-	var compared ring.Slots
+	var compared, survivors ring.Slots
 	merge := statesync.Merge{
 		Sources: predecessor.config, BuildScope: buildScope, Prefix: m.config.Prefix,
 		Threshold: threshold, SpareCount: max(0, expected.Count()-threshold), IsUnlimited: true, IsSimultaneous: true,
 		OnMerged: func(merged ring.Slots) {
+			survivors = merged
 			if merged.Count() >= threshold {
 				onThreshold()
 			}
@@ -117,7 +119,10 @@ func (m *membership) takeOverFrom(predecessor *view, onThreshold, onDone func())
 	if merge.Prefix.Covers(predecessor.config.Prefix) {
 		merge.Prefix = predecessor.config.Prefix
 	}
-	return m.mergeSources(merge, onDone)
+	return m.mergeSources(merge, func() {
+		m.survivors = append(m.survivors, Survivors{predecessor.config, survivors})
+		onDone()
+	})
 }
 
 // listLateMerges returns the merges of ready members that include an honest one, whose state includes that of the predecessors.

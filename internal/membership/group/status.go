@@ -15,6 +15,14 @@ type Status struct {
 	// IsJoint is set while a frozen member acknowledges writes.
 	IsJoint  bool
 	Suspects ring.Slots
+	// Survivors has an entry for each predecessor of a recovery that this process has finished merging.
+	Survivors []Survivors
+}
+
+// Survivors are the members of a recovered configuration whose records a member of its successor has merged.
+type Survivors struct {
+	Config *ring.Config
+	Slots  ring.Slots
 }
 
 // Counters count the configurations that became active with the local peer as a member.
@@ -47,7 +55,7 @@ func (g *Manager) Statuses() (statuses []Status) {
 				Frozen:  m.state.Has(lifecycle.Frozen | lifecycle.Promised),
 				Retired: m.state.GetStage() == lifecycle.StageRetired, Stalled: m.stalled,
 				IsJoint:  m.getVotePermission().Write == lifecycle.WriteJoint,
-				Suspects: g.detector.ListSuspects(m.config),
+				Suspects: g.detector.ListSuspects(m.config), Survivors: m.survivors,
 			})
 		}
 	}

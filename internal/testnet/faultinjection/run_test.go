@@ -76,6 +76,37 @@ func TestGroupThatTheProductHasWeakenedIsAFailure(t *testing.T) {
 	require.Regexp(t, "weakened group: .* has 2 faulty members of 4", r.monitor.Findings().Violation)
 }
 
+func TestNoBrokenAssumptionExcusesAWeakenedGroup(t *testing.T) {
+	r := newRun(1, nil)
+	r.groupSize, r.genesisDepth, r.colluderSlots, r.faults, r.tactics = 4, 0, 2, nil, nil
+	r.monitor.SetGroupLimits(4, 1, r.areOtherPeersCutOff)
+	r.monitor.ReportBrokenAssumption(keyspace.Prefix{}, "the ring was recovered from too few honest members")
+	r.startNetwork()
+	r.waitUntil(faultDuration, func() bool { return false })
+	require.Contains(t, r.monitor.Findings().Violation, "weakened group")
+}
+
+// A group of 10 with 3 colluders needs 4 honest survivors.
+func TestRecoveryIsExcusedOnlyByItsRealSurvivors(t *testing.T) {
+	slowtest.Skip(t)
+	for colluderCrashCount, honestCrashCount := range map[int]int{0: 4, 3: 1} {
+		r := newRun(1, nil)
+		r.groupSize, r.genesisDepth, r.colluderSlots, r.tactics, r.lossShare, r.hasNAT = 10, 0, 3, nil, 0, false
+		r.startNetwork()
+		r.waitUntil(faultDuration, func() bool { return len(r.monitor.ListConverged()) > 0 })
+		members := r.monitor.ListCurrent()[0].Members
+		for _, m := range r.machines {
+			if slot := r.monitor.ListCurrent()[0].FindSlot(m.id); slot >= 0 && (slot < colluderCrashCount || slot >= len(members)-honestCrashCount) {
+				r.crash(m)
+			}
+		}
+		isRecovered := func() bool { return r.monitor.Findings().ConfigCounts[ring.OriginRecovery] > 0 }
+		r.waitUntil(convergenceTimeout, isRecovered)
+		require.True(t, isRecovered())
+		require.Equal(t, honestCrashCount == 4, r.monitor.Findings().BrokenAssumption != "", r.monitor.Findings().BrokenAssumption)
+	}
+}
+
 func TestScriptedSupervisorLetsAGroupWriteAfterAPowerCut(t *testing.T) {
 	r := newRun(1, nil)
 	r.genesisDepth, r.colluderSlots, r.listInterval = 0, 0, time.Hour

@@ -21,6 +21,8 @@ type observedConfig struct {
 	isKnownActive, wasKnownActive bool
 	// activeCount is the number of honest members that were active and not frozen at the last sweep.
 	activeCount int
+	// promisers are the members that were seen to have promised to a recovery.
+	promisers ring.Slots
 }
 
 // maySaveWrites is true for a recovery from its proof on.
@@ -64,6 +66,15 @@ func (m *Monitor) observePeer(p *peer) {
 		if status.State == "active" && !m.colluders[p.node.Transport.Self()] {
 			config.activeCount++
 		}
+		if status.State == "promised" {
+			config.promisers = config.promisers.With(status.Slot)
+		}
+		for _, survivors := range status.Survivors {
+			// Fewer than a majority would be a defect.
+			if !m.colluders[p.node.Transport.Self()] && survivors.Slots.Count() > survivors.Config.Size()/2 {
+				m.checkSurvivors(survivors.Config, survivors.Slots)
+			}
+		}
 	}
 }
 
@@ -85,7 +96,7 @@ func (m *Monitor) internConfig(config *ring.Config) *observedConfig {
 func (m *Monitor) checkSuccession(config *observedConfig) {
 	for _, predecessor := range config.Predecessors {
 		if previous := m.configs[predecessor]; m.requiresFullGroups && previous != nil && previous.Size() == m.groupSize && config.Size() < m.groupSize {
-			m.recordViolation(config.Prefix, "shrunk group: %s has %d members after a full group of %d", config.Ref, config.Size(), m.groupSize)
+			m.ReportDefect("shrunk group: %s has %d members after a full group of %d", config.Ref, config.Size(), m.groupSize)
 		}
 		for _, other := range m.successors[predecessor] {
 			if other == config {
@@ -102,19 +113,23 @@ func (m *Monitor) checkSuccession(config *observedConfig) {
 	}
 }
 
-// checkAssumptions checks the fault limit of config and, for a recovery, of its predecessors.
-// A recovery may complete with a bare majority of survivors, so that is the number assumed.
+// checkAssumptions checks the fault limit of config and, for a recovery, the promises of its predecessors so far.
 func (m *Monitor) checkAssumptions(config *observedConfig) {
 	for _, hash := range config.Predecessors {
-		predecessor := m.configs[hash]
-		if config.Origin != ring.OriginRecovery || predecessor == nil {
-			continue
-		}
-		if faultyCount := m.countFaulty(predecessor.Config); faultyCount > ComputeRecoveryFaultLimit(predecessor.Size()) {
-			m.excuseWrongAnswers(predecessor.Prefix, "%s was recovered with %d faulty members of %d", predecessor.Ref, faultyCount, predecessor.Size())
+		if predecessor := m.configs[hash]; config.Origin == ring.OriginRecovery && predecessor != nil && !config.isActive {
+			m.checkSurvivors(predecessor.Config, predecessor.promisers)
 		}
 	}
 	m.CheckFaultLimit(config.Config)
+}
+
+// checkSurvivors reports a broken assumption if a recovery of config has relied on survivors of which at most f are honest.
+// Those can all lack a saved write, and their promises leave config a quorum. Only faulty members can explain that.
+func (m *Monitor) checkSurvivors(config *ring.Config, survivors ring.Slots) {
+	honestCount := CountMembers(config, func(id identity.ID) bool { return survivors.Has(config.FindSlot(id)) && !m.isFaulty(id) })
+	if faultyCount := m.countFaulty(config); honestCount <= computeFaultLimit(config.Size()) && faultyCount > ComputeRecoveryFaultLimit(config.Size()) {
+		m.excuseWrongAnswers(config.Prefix, "%s was recovered from %d honest members of %d, beside %d faulty ones", config.Ref, honestCount, config.Size(), faultyCount)
+	}
 }
 
 // CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption or a violation.
@@ -126,7 +141,7 @@ func (m *Monitor) CheckFaultLimit(config *ring.Config) {
 	case config.Size() < m.groupSize && m.areOtherPeersCutOff(config):
 		m.ReportBrokenAssumption(config.Prefix, "%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	default:
-		m.recordViolation(config.Prefix, "weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+		m.ReportDefect("weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	}
 }
 
@@ -144,9 +159,9 @@ func computeFaultLimit(groupSize int) int { return (groupSize - 1) / 3 }
 // ComputeRecoveryFaultLimit returns survivors - (f + 1) for a majority of groupSize as survivors.
 func ComputeRecoveryFaultLimit(groupSize int) int { return groupSize/2 - (groupSize-1)/3 }
 
-func (m *Monitor) countFaulty(config *ring.Config) int {
-	return CountMembers(config, func(id identity.ID) bool { return m.colluders[id] || m.oldDisks[id] })
-}
+func (m *Monitor) isFaulty(id identity.ID) bool { return m.colluders[id] || m.oldDisks[id] }
+
+func (m *Monitor) countFaulty(config *ring.Config) int { return CountMembers(config, m.isFaulty) }
 
 // CountMembers returns the number of members of config for which matches returns true.
 func CountMembers(config *ring.Config, matches func(identity.ID) bool) (memberCount int) {

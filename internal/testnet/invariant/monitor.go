@@ -10,8 +10,8 @@
 //
 // Nothing excuses a forged record, a client that goes back to an older version, or a group that the product has weakened.
 // A range leaves the assumptions if a configuration has more faulty members than it
-// tolerates. A fault that takes its honest majority excuses only unavailability, and a recovery with too
-// many faulty members only wrong answers and what follows from them. A peer is faulty for the rest of the run once it has
+// tolerates. A fault that takes its honest majority excuses only unavailability. A recovery excuses only wrong answers
+// and what follows from them, and only if at most f of the survivors that it has relied on are honest. A peer is faulty for the rest of the run once it has
 // restarted from an old disk image.
 package invariant
 
