@@ -10,7 +10,6 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
-	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/host/node"
 )
@@ -81,20 +80,20 @@ func (c *Client) startDraft(
 	}
 	draft.ExpiresAt = chosen.expiresAt
 	unsigned, converted := *draft.toInternal(), chosen.toInternal()
-	converted.BlobKey = findDeletedBlob(Address{key.Owner(), draft.Name}, draft.Kind)
+	converted.BlobAliases = listBlobAliases(Address{key.Owner(), draft.Name}, draft.Kind)
 	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return n.Client.Put((*identity.Key)(key), unsigned, options, func(_ *record.Record, err error) { onDone(err) })
 	}
 	return c.startWrite(ctx, operation, subject, converted, start)
 }
 
-// findDeletedBlob returns lookup.WriteOptions.BlobKey for a record of kind at address.
-func findDeletedBlob(address Address, kind Kind) *keyspace.Key {
+// listBlobAliases returns lookup.WriteOptions.BlobAliases for a record of kind at address.
+func listBlobAliases(address Address, kind Kind) []lookup.BlobAlias {
 	blob, err := ParseBlobAddress(address.String())
 	if err != nil || kind != KindTombstone && kind != KindRevocation {
 		return nil
 	}
-	return new(blob.deriveKey())
+	return []lookup.BlobAlias{{NameKey: address.deriveKey(), BlobKey: blob.deriveKey()}}
 }
 
 // StartPublish begins a [Client.Publish].
@@ -122,10 +121,11 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, options lo
 		if err := cmp.Or(signed[index].Verify(c.getDaemon().Network().ID), ctx.Err()); err != nil {
 			return newFailedWrite(wrapError("publish", r.Address(), err))
 		}
+		options.BlobAliases = append(options.BlobAliases, listBlobAliases(r.Address(), r.Kind)...)
 	}
 	var subject any = fmt.Sprintf("%d records", len(records))
 	if len(records) == 1 {
-		subject, options.BlobKey = records[0].Address(), findDeletedBlob(records[0].Address(), records[0].Kind)
+		subject = records[0].Address()
 	}
 	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return n.Client.Write(signed, options, onDone)

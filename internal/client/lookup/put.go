@@ -88,7 +88,9 @@ func (p *put) end() {
 }
 
 // mayCoalesce reports whether the result of p depends on no other write, so that only the last of such puts matters.
-func (p *put) mayCoalesce() bool { return p.options.Condition == nil && !p.draft.IsFinal() }
+func (p *put) mayCoalesce() bool {
+	return p.options.Condition == nil && len(p.options.BlobAliases) == 0 && !p.draft.IsFinal()
+}
 
 // startNext starts a write unless one is running. Its puts have all begun before its prepare, which therefore orders them.
 func (q *putQueue) startNext() {
@@ -109,9 +111,9 @@ func (q *putQueue) startNext() {
 	switch w := q.running; {
 	case w.last.isInAccount():
 		q.startInAccount()
-	case w.last.options.BlobKey != nil && count == 1:
+	case len(w.last.options.BlobAliases) > 0:
 		w.describeStep("while looking for a blob with this address")
-		w.cancelStep = q.client.checkNoBlob(q.key, *w.last.options.BlobKey, w.deadline, func(err error) {
+		w.cancelStep = q.client.checkNoBlob(w.last.options.BlobAliases[0], w.deadline, func(err error) {
 			if err != nil {
 				q.finishWrite(err)
 			} else {

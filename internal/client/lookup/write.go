@@ -37,9 +37,9 @@ type WriteOptions struct {
 	Condition func(current GetResult) error
 	// RequiresAbsence says that Condition fails for every value. A reservation would then only delay the writer of that value.
 	RequiresAbsence bool
-	// BlobKey, if set, is that of the blob whose address looks like that of the only record, a deletion. The write fails
+	// BlobAliases has an entry for each deletion whose address looks like that of a blob. The write sends nothing and fails
 	// if there is such a blob and no such name.
-	BlobKey *keyspace.Key
+	BlobAliases []BlobAlias
 	// OnAttempt, if set, runs once before each signed record leaves the client: to the members, or to the caller of a Put
 	// that a later one has replaced.
 	OnAttempt func(*record.Record)
@@ -92,20 +92,25 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 		client: c, options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone,
 		attempted: map[*record.Record]bool{},
 	}
-	if options.BlobKey != nil {
-		job.cancelRead = c.checkNoBlob(newest[0].Key(), *options.BlobKey, job.deadline, func(err error) {
-			if err != nil {
-				onDone(err)
-			} else {
-				job.start(newest)
-			}
-		})
-		return job.stop
-	}
 	// Writers start at different ranges, so that a bulk load spreads over all groups.
 	offset := c.env.Random().IntN(len(newest))
-	job.start(slices.Concat(newest[offset:], newest[:offset]))
+	job.startAfterChecks(slices.Concat(newest[offset:], newest[:offset]), options.BlobAliases)
 	return job.stop
+}
+
+// startAfterChecks starts the write unless one of aliases is the address of a blob.
+func (j *writeJob) startAfterChecks(records []*record.Record, aliases []BlobAlias) {
+	if len(aliases) == 0 {
+		j.start(records)
+		return
+	}
+	j.cancelRead = j.client.checkNoBlob(aliases[0], j.deadline, func(err error) {
+		if err != nil {
+			j.onDone(err)
+		} else {
+			j.startAfterChecks(records, aliases[1:])
+		}
+	})
 }
 
 // start first asks for the time if a blob needs that, because a blob has no prepare.
