@@ -29,12 +29,14 @@ func (n *testNetwork) sendLongestProof(config *ring.Config) *ring.Config {
 		next.Origin, next.Epoch, next.Predecessors = ring.OriginChange, next.Epoch+1, []ring.Hash{proof.Config().Hash()}
 		return &next
 	}
-	for len(proof.Steps) < ring.MaxProofSteps-4 {
+	for len(proof.Steps) < ring.MaxProofSteps-3 {
 		extendProof(buildNext())
 	}
-	skipping := ring.Claim{Kind: ring.ClaimReady, Subject: current.Hash()}
-	proof = proof.Extend(ring.Step{Config: current, Certificate: cluster.BuildCertificate(n.SignAsMembers(proof.Config(), skipping))})
-	extendProof(buildNext())
+	// The last step skips current. Members would replace the steps before that by their own short proof.
+	last := *current
+	last.Epoch, last.Predecessors = current.Epoch+1, []ring.Hash{current.Hash()}
+	skipping := ring.Claim{Kind: ring.ClaimReady, Subject: last.Hash()}
+	proof = proof.Extend(ring.Step{Config: &last, Certificate: cluster.BuildCertificate(n.SignAsMembers(proof.Config(), skipping))})
 	require.NoError(n.T, proof.Verify(n.Parameters))
 	n.SendToRange(config.Prefix.FirstKey(), &message.Description{Succession: ring.Succession{Config: proof.Config(), Predecessors: []*ring.Config{current}}, Proof: proof})
 	return n.WaitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].Ref == proof.Config().Ref })[0]
