@@ -11,12 +11,12 @@
 //
 // The first byte is the Form. Sizes are in bytes, and integers are little-endian.
 //
-//	0x50 long      sender 32, exchange 8, nonce 12, ciphertext
-//	0x51 short     link ID 6, exchange 8, nonce 12, ciphertext
-//	0x52 response  exchange 8, nonce 12, ciphertext
-//	0x53 reset     link ID 6, exchange 8
+//	0x60 long      sender 32, exchange 8, nonce 12, ciphertext
+//	0x61 short     link ID 6, exchange 8, nonce 12, ciphertext
+//	0x62 response  exchange 8, nonce 12, ciphertext
+//	0x63 reset     link ID 6, exchange 8
 //	0x34 discover  zeros 32, exchange 8
-//	0x55 identity  sender 32, exchange 8
+//	0x65 identity  sender 32, exchange 8
 //
 // A sender uses the short form for a peer that it has heard from recently, and repeats with the long
 // form after a reset. Discovery is not authenticated, so what the discovered peer says must certify itself.
