@@ -34,6 +34,8 @@ type Certificate struct {
 	Root      Owner  `json:"root"`
 	Device    Owner  `json:"device"`
 	Signature []byte `json:"signature"`
+	// Generation is that for which Root has signed, or zero if it is that of the record. They differ after a rollback.
+	Generation uint64 `json:"generation,omitzero"`
 }
 
 // Account returns the id of the account whose root key is k. Its text form starts with "account2".
@@ -166,14 +168,14 @@ func newCertificate(internal *record.Certificate) *Certificate {
 	if internal == nil {
 		return nil
 	}
-	return &Certificate{Owner(internal.Root), Owner(internal.Device), slices.Clone(internal.Signature[:])}
+	return &Certificate{Owner(internal.Root), Owner(internal.Device), slices.Clone(internal.Signature[:]), internal.Generation}
 }
 
 func (e *Certificate) toInternal() *record.Certificate {
 	if e == nil {
 		return nil
 	}
-	converted := &record.Certificate{Root: identity.ID(e.Root), Device: identity.ID(e.Device)}
+	converted := &record.Certificate{Root: identity.ID(e.Root), Device: identity.ID(e.Device), Generation: e.Generation}
 	copy(converted.Signature[:], e.Signature)
 	return converted
 }

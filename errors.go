@@ -30,7 +30,7 @@ var (
 	// of the address. Reads succeed again once the owner has written.
 	ErrReopened = lookup.ErrReopened
 	// ErrVersionLost accompanies ErrUnavailable if the network has only older versions than one that this client
-	// has returned, whose write was not saved. Reads and watches continue once the owner has written again.
+	// has returned, whose write was not saved or was rolled back. Reads and watches continue once the owner has written again.
 	ErrVersionLost = lookup.ErrVersionLost
 	// ErrIncomplete accompanies ErrUnavailable if a listing returns only some entries or names: it has timed out, or a
 	// sender has exceeded its capacity. The listing then has those of the other senders.

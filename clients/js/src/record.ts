@@ -19,6 +19,7 @@ const ACCOUNT_DOMAIN = Buffer.from("pollen account v1\0");
 const ACCOUNT_PREFIX = Buffer.from("0084ea367a", "hex");
 const CERTIFICATE_DOMAIN = Buffer.from("pollen device certificate v1\0");
 const GENERATION_SHIFT = 38n;
+const MAX_REVISION = (1n << 14n) - 1n;
 const MAX_EXPIRES_AT = 253402300799;
 /** In the order of their codes. */
 const KINDS = ["value", "tombstone", "blob", "revocation"] as const;
@@ -49,6 +50,8 @@ export interface Certificate {
   root: string;
   device: string;
   signature: string;
+  /** The generation for which root has signed, if it is not that of the record. They differ after a rollback. */
+  generation?: number;
 }
 
 /** The JSON form of a SignedRecord. */
@@ -165,8 +168,14 @@ export function verifyRecord(networkId: string, record: SignedRecord): void {
       deriveAccount(certificate.root) === owner.toLowerCase() && (kind === "value" || kind === "tombstone"),
       `the certificate does not allow a ${kind} of ${owner}`,
     );
+    const own = sequence >> GENERATION_SHIFT;
+    const earlier = certificate.generation ?? 0;
+    requireValid(
+      (own & MAX_REVISION) === 0n ? Number.isInteger(earlier) && earlier > 0 && earlier < own : earlier === 0,
+      `generation ${own} allows no certificate with generation ${earlier}`,
+    );
     const generation = Buffer.alloc(8);
-    generation.writeBigUInt64BE(sequence >> GENERATION_SHIFT);
+    generation.writeBigUInt64BE(BigInt(earlier) || own);
     const message = [CERTIFICATE_DOMAIN, decodeHash("network id", networkId), decodeOwner(certificate.device), generation];
     verifySignature(certificate.root, Buffer.concat(message), Buffer.from(certificate.signature, "base64"));
   }

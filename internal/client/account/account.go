@@ -74,7 +74,7 @@ func (o *change) getRemainingTime() time.Duration {
 func (o *change) fail(err error) { o.onDone(nil, lookup.AddOutcome(err, o.sentGeneration != 0)) }
 
 func (o *change) read() {
-	o.cancelStep = o.Lookup.Get(o.key, lookup.GetOptions{Timeout: o.getRemainingTime()}, func(base lookup.GetResult) {
+	o.cancelStep = o.Lookup.Get(o.key, lookup.GetOptions{Timeout: o.getRemainingTime(), AllowsRollback: true}, func(base lookup.GetResult) {
 		// A range that has discarded its records tests no condition.
 		isReopened := errors.Is(base.Err, lookup.ErrReopened) && o.MayCreate
 		err := checkControl(base.Record, base.Err)
@@ -86,7 +86,7 @@ func (o *change) read() {
 			if err != nil || highest.IsRevocation() {
 				o.fail(cmp.Or(err, lookup.ErrAccountDeleted))
 			} else {
-				o.write(base.Record, max(highest.Sequence, uint64(era)<<record.EraShift)+1, !isReopened)
+				o.write(base.Record, record.GetNextControlSequence(highest.Sequence, era), !isReopened)
 			}
 		})
 	})
@@ -126,7 +126,7 @@ func (o *change) buildValue(base *record.Record, sequence uint64) (value record.
 		value.Devices = slices.DeleteFunc(value.Devices, func(device record.Device) bool { return slices.Contains(o.Revoked, device.ID) })
 		value.MinGeneration, lastRevision = generation, record.MaxRevision
 	}
-	if revision := sequence % (1 << record.EraShift); len(value.Devices) > record.MaxDevices || revision > lastRevision {
+	if revision := sequence % (1 << record.GenerationShift); len(value.Devices) > record.MaxDevices || revision > lastRevision {
 		return value, fmt.Errorf("%w: the account would have %d devices and %d changes, limits are %d and %d",
 			lookup.ErrQuota, len(value.Devices), revision, record.MaxDevices, lastRevision)
 	}
@@ -237,7 +237,7 @@ func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone fu
 		var names []Name
 		for _, item := range listing.ListItems() {
 			r := listing.GetRecord(item.Key)
-			if r.IsSignedByDevice() && (!r.IsDeletion() || r.IsRevokedBy(listing.GetControl().Record)) {
+			if r.IsSignedByDevice() && r.IsValidIn(listing.Eras) && (!r.IsDeletion() || r.IsRevokedBy(listing.GetControl().Record)) {
 				names = append(names, Name{r.Name, c.Lookup.ResolveListed(listing, r)})
 			}
 		}
@@ -255,7 +255,7 @@ func (c *Client) Delete(root *identity.Key, options lookup.WriteOptions, onDone 
 	}
 	var cancelStep env.Cancel
 	deadline := c.Env.Now() + cmp.Or(options.Timeout, lookup.DefaultTimeout)
-	cancelStep = c.Lookup.Get(signed.Key(), lookup.GetOptions{Timeout: options.Timeout}, func(control lookup.GetResult) {
+	cancelStep = c.Lookup.Get(signed.Key(), lookup.GetOptions{Timeout: options.Timeout, AllowsRollback: true}, func(control lookup.GetResult) {
 		err := checkControl(control.Record, control.Err)
 		if err != nil && !errors.Is(err, lookup.ErrAccountDeleted) && !errors.Is(err, lookup.ErrReopened) {
 			onDone(err)

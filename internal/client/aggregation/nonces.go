@@ -20,8 +20,9 @@ type nonceQueue struct {
 	interval time.Duration
 	// fetch passes an attestation that covers root to onDone, or never calls it.
 	fetch func(root ring.Hash, onDone func(attested)) env.Cancel
-	// held is the newest verified, unpruned record, or nil.
-	held *record.Record
+	// held is the newest verified, unpruned record, or nil. heldEra is the latest era in which its range has had it.
+	held    *record.Record
+	heldEra uint16
 	// fetchTime is a moving average of the time that fetch takes. A quorum that needs congested members doubles it.
 	fetchTime time.Duration
 
@@ -80,11 +81,23 @@ func (q *nonceQueue) startBatch() {
 	}
 	root, paths := buildNonceTree(leaves)
 	q.batches = append(q.batches, batch)
-	startedAt := q.client.env.Now()
+	startedAt, known, knownEra := q.client.env.Now(), q.held, q.heldEra
 	batch.cancel = q.fetch(root, func(result attested) {
+		era := knownEra
+		if result.tally != nil {
+			era = result.tally.Config().Era
+		}
+		if era > q.heldEra {
+			q.held, q.heldEra = nil, era
+		}
+		if era > knownEra && known != nil && result.record == known {
+			// Votes for older versions confirm known even if a rollback has lost it, so the next batch fetches the record.
+			q.scheduleBatch(0)
+			return
+		}
 		elapsed := q.client.env.Now() - startedAt
 		q.fetchTime = (cmp.Or(q.fetchTime, elapsed)*3 + elapsed) / 4
-		if r := result.record; getVersion(r).Compare(getVersion(q.held)) > 0 && !r.Pruned {
+		if r := result.record; getVersion(r).Compare(getVersion(q.held)) > 0 && !r.Pruned && era == q.heldEra {
 			q.held = r
 		}
 		for index, p := range slices.Backward(batch.nonces) {

@@ -46,8 +46,8 @@ type hotKey struct {
 type Reader interface {
 	// CountVotes returns the number of votes that the members have cast directly.
 	CountVotes() int
-	// GetHeldRecord returns the newest verified record with a value, or nil.
-	GetHeldRecord() *record.Record
+	// GetHeldRecord returns the newest verified record with a value, or nil, and the era in which its range had it.
+	GetHeldRecord() (held *record.Record, era uint16)
 	// AddAttestation receives a verified record, which may be nil, and the votes that allow a read to
 	// return it. votes is nil for a blob.
 	AddAttestation(verified *record.Record, votes *quorum.Tally)
@@ -152,7 +152,8 @@ func (r *Read) Ask(tier message.Tier) {
 	if !found || !c.IsHot(r.key) && len(hot.upstream.queue.pending) == 0 {
 		// The queue needs no interval, because the reads of a key are ReadInterval apart.
 		hot = &hotKey{upstream: c.newUpstream(r.key, 0)}
-		hot.upstream.hintedTier, hot.upstream.queue.held = tier, r.reader.GetHeldRecord()
+		hot.upstream.hintedTier = tier
+		hot.upstream.queue.held, hot.upstream.queue.heldEra = r.reader.GetHeldRecord()
 		c.hotKeys.Add(r.key, hot)
 	}
 	var nonce ring.Hash

@@ -66,7 +66,7 @@ func (c *Client) Append(options Append, onDone func(record.ItemID, error)) env.C
 		switch control := c.Lookup.GetCached(a.getKey()); {
 		case err != nil:
 			a.fail(err)
-		case control == nil || !env.IsRecent(readAt, c.Env.Now(), maxControlAge):
+		case control.Record == nil || !env.IsRecent(readAt, c.Env.Now(), maxControlAge):
 			a.readControl(nil)
 		case !env.IsRecent(readAt, c.Env.Now(), controlRefreshAge):
 			// The next append then needs no read either.
@@ -85,7 +85,7 @@ func (a *appender) fail(err error) {
 
 func (a *appender) refreshControl(onDone func(lookup.GetResult)) env.Cancel {
 	startedAt := a.Env.Now()
-	return a.Lookup.Get(a.getKey(), lookup.GetOptions{Timeout: a.getRemainingTime()}, func(result lookup.GetResult) {
+	return a.Lookup.Get(a.getKey(), lookup.GetOptions{Timeout: a.getRemainingTime(), AllowsRollback: true}, func(result lookup.GetResult) {
 		if result.Err == nil {
 			a.controlReadAt.Add(a.getKey(), startedAt)
 		}
@@ -101,19 +101,20 @@ func (a *appender) readControl(refused *record.Record) {
 			a.fail(result.Err)
 		case result.Record == nil:
 			a.fail(errNoInbox)
-		case refused != nil && result.Record.Version() == refused.Version():
+		case refused != nil && result.Record.Version() == refused.Version() && result.Era == a.era:
 			// An honest member holds a newer one, which is spreading.
 			a.cancelStep = a.Env.After(min(time.Second, a.getRemainingTime()), func() { a.readControl(nil) })
 		default:
-			a.attempt(result.Record)
+			a.attempt(result)
 		}
 	})
 }
 
 // attempt chooses the generation. The owner may have listed and acknowledged a refused attempt, and that acknowledgement
 // outranks only the next generation too. A later one could revive the entry, and a new ID could deliver its value twice.
-func (a *appender) attempt(control *record.Record) {
-	floor := getGeneration(control)
+func (a *appender) attempt(control lookup.GetResult) {
+	a.era = control.Era
+	floor := a.getFloor(control.Record)
 	generation := floor + record.OpenGenerationCount
 	switch {
 	case a.envelope == nil:
@@ -126,7 +127,7 @@ func (a *appender) attempt(control *record.Record) {
 		a.fail(fmt.Errorf("%w: the owner has retired the generation of the entry during the append", lookup.ErrUnavailable))
 		return
 	}
-	a.solveWork(control, record.BuildInboxSequence(generation, record.StateAppended))
+	a.solveWork(control.Record, record.BuildInboxSequence(generation, record.StateAppended))
 }
 
 func (a *appender) solveWork(control *record.Record, sequence uint64) {

@@ -60,7 +60,8 @@ func (o *creation) read() {
 // raiseMinFloor ignores the calls that begin after the first listing. They are concurrent, and two would otherwise never end.
 func (o *creation) raiseMinFloor(listing *quorum.Listing) {
 	isFirst := o.minFloor == 0
-	o.minFloor = max(o.minFloor, 1)
+	// A rollback may have lost announcements of the earlier eras.
+	o.minFloor = max(o.minFloor, getFirstFloor(listing.Eras.Current))
 	for _, item := range listing.ListItems() {
 		id := record.GetItemID(item.Key)
 		if announced := id.DecodeAnnouncement(); id.IsAnnouncement() && announced.InboxLimits != o.limits && (isFirst || announced.IsRotation) {
@@ -70,14 +71,19 @@ func (o *creation) raiseMinFloor(listing *quorum.Listing) {
 	}
 }
 
-func (o *creation) writeFirstControl(era uint16) {
+// getFirstFloor returns the lowest floor of a control record of era.
+func getFirstFloor(era uint16) uint64 {
 	eraFloor, _ := record.SplitInboxSequence(uint64(era) << record.EraShift)
+	return eraFloor + 1
+}
+
+func (o *creation) writeFirstControl(era uint16) {
 	announcement := record.Announcement{InboxLimits: o.limits, Peak: record.FindPeakCapacities(nil, o.limits)}
-	o.write(o.signAcknowledgement(announcement.BuildID(), eraFloor+1), nil, func(err error) {
+	o.write(o.signAcknowledgement(announcement.BuildID(), getFirstFloor(era)), nil, func(err error) {
 		if err != nil {
 			o.handleWrite(nil, err)
 		} else {
-			o.writeControl(o.signControl(eraFloor+1, announcement), o.handleWrite)
+			o.writeControl(o.signControl(getFirstFloor(era), announcement), o.handleWrite)
 		}
 	})
 }

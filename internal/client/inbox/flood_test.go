@@ -50,7 +50,7 @@ func (f *fixture) appendWithTicket(label string) record.ItemID {
 }
 
 func (f *fixture) getFloor() uint64 {
-	floor, _ := record.SplitInboxSequence(f.owner.Lookup.GetCached(f.getKey()).Sequence)
+	floor, _ := record.SplitInboxSequence(f.owner.Lookup.GetCached(f.getKey()).Record.Sequence)
 	return floor
 }
 
@@ -194,7 +194,7 @@ func TestAcknowledgedEntryThatItsSenderSignsAgainNeedsCapacity(t *testing.T) {
 	f.rotate(3)
 	expected := f.appendEntries(f.addClient(), 1)
 	err := static.Await(f.Cluster, func(onDone func(error)) {
-		f.owner.Lookup.WriteInbox(f.owner.Lookup.GetCached(f.getKey()), f.signEntries(nil, f.getFloor()+2, 0, 1), 0, onDone)
+		f.owner.Lookup.WriteInbox(f.owner.Lookup.GetCached(f.getKey()).Record, 0, f.signEntries(nil, f.getFloor()+2, 0, 1), 0, onDone)
 	})
 	require.ErrorIs(t, err, lookup.ErrQuota)
 	require.Equal(t, expected, f.listIDs())
@@ -242,7 +242,7 @@ func TestConcurrentRotationDoesNotUndoNewLimits(t *testing.T) {
 		for _, member := range f.members {
 			member.Intercept = func(request *rpc.Request) bool {
 				write, isWrite := request.Message.(*message.Write)
-				isRotation := isWrite && write.Records[0].Sequence > f.owner.Lookup.GetCached(f.getKey()).Sequence
+				isRotation := isWrite && write.Records[0].Sequence > f.owner.Lookup.GetCached(f.getKey()).Record.Sequence
 				if isRotation {
 					delayed = write.Records[0]
 				}

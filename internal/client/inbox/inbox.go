@@ -48,6 +48,8 @@ type operation struct {
 	name       string
 	deadline   time.Duration
 	cancelStep env.Cancel
+	// era is that of the range at the latest read of the operation.
+	era uint16
 }
 
 func (c *Client) newOperation(owner identity.ID, name string, timeout time.Duration) *operation {
@@ -66,6 +68,9 @@ func (o *operation) getRemainingTime() time.Duration {
 func (o *operation) list(options lookup.ListOptions, onDone func(*quorum.Listing, error)) {
 	options.Timeout = o.getRemainingTime()
 	o.cancelStep = o.Lookup.List(o.getKey(), options, func(listing *quorum.Listing, err error) {
+		if listing != nil {
+			o.era = listing.Eras.Current
+		}
 		onDone(listing, checkListing(listing, err))
 	})
 }
@@ -86,7 +91,7 @@ func hasItems(err error) bool { return err == nil || errors.Is(err, lookup.ErrIn
 var errNoInbox = fmt.Errorf("%w: the owner has not created this inbox", lookup.ErrNotFound)
 
 func (o *operation) write(control *record.Record, records []*record.Record, onDone func(error)) {
-	o.cancelStep = o.Lookup.WriteInbox(control, records, o.getRemainingTime(), onDone)
+	o.cancelStep = o.Lookup.WriteInbox(control, o.era, records, o.getRemainingTime(), onDone)
 }
 
 // sign returns a record of the inbox. The callers have checked the name and the value.
@@ -97,6 +102,8 @@ func (o *operation) sign(signer *identity.Key, kind record.Kind, sequence uint64
 	}
 	return signed
 }
+
+func (o *operation) getFloor(control *record.Record) uint64 { return control.GetInboxFloor(o.era) }
 
 func getGeneration(r *record.Record) uint64 {
 	generation, _ := record.SplitInboxSequence(r.Sequence)

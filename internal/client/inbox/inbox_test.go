@@ -113,7 +113,7 @@ func (f *fixture) listIDs() []record.ItemID {
 
 // rotate raises the floor rotationCount times, by changes of the limits.
 func (f *fixture) rotate(rotationCount int) {
-	limits := f.owner.Lookup.GetCached(f.getKey()).DecodeInboxControl().InboxLimits
+	limits := f.owner.Lookup.GetCached(f.getKey()).Record.DecodeInboxControl().InboxLimits
 	for range rotationCount {
 		limits.TicketCapacity++
 		require.NoError(f.T, f.create(limits))
@@ -231,7 +231,7 @@ func TestMembersRefuseEntriesWithoutWorkOrOutsideTheOpenGenerations(t *testing.T
 			f.StoreRecord(entry, f.members)
 		}
 		err := static.Await(f.Cluster, func(onDone func(error)) {
-			f.owner.Lookup.WriteInbox(f.owner.Lookup.GetCached(f.getKey()), []*record.Record{entry}, 0, onDone)
+			f.owner.Lookup.WriteInbox(f.owner.Lookup.GetCached(f.getKey()).Record, 0, []*record.Record{entry}, 0, onDone)
 		})
 		require.Equal(t, test.isSaved, err == nil, "%+v", test)
 		require.Equal(t, test.isSaved, !errors.Is(err, record.ErrInvalid), "%+v", test)
@@ -337,7 +337,7 @@ func TestColludersNeitherForgeEntriesNorFloodAListing(t *testing.T) {
 			return []*record.Record{f.signEntry(static.MakeKey(7), sequence, 1)}
 		},
 		"forged control record": func(f *fixture) []*record.Record {
-			forged := *f.owner.Lookup.GetCached(f.getKey())
+			forged := *f.owner.Lookup.GetCached(f.getKey()).Record
 			forged.Sequence += 400
 			return []*record.Record{&forged}
 		},
@@ -454,7 +454,7 @@ func TestListingsAndRotationsUnderConcurrentAppendsAndLoss(t *testing.T) {
 			delete(saved, id)
 		}
 	}
-	floor, _ := record.SplitInboxSequence(f.owner.Lookup.GetCached(f.getKey()).Sequence)
+	floor, _ := record.SplitInboxSequence(f.owner.Lookup.GetCached(f.getKey()).Record.Sequence)
 	require.Greater(t, floor, uint64(7))
 	require.Greater(t, savedCount, 500)
 }

@@ -148,7 +148,7 @@ func (o *ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
 		var acknowledgements []*record.Record
 		var quotaErr error
 		for _, id := range ids {
-			key, generation := record.DeriveItemKey(o.getKey(), id), getGeneration(control)+acknowledgementLead
+			key, generation := record.DeriveItemKey(o.getKey(), id), o.getFloor(control)+acknowledgementLead
 			if listing.IsOverfull(key) && acknowledgedCount+len(acknowledgements) >= maxFloodAcknowledgements {
 				quotaErr = fmt.Errorf("%w: the overfull inbox has %d acknowledgements: discard its overflow", lookup.ErrQuota, maxFloodAcknowledgements)
 				continue
@@ -216,7 +216,7 @@ func (o *ownerOperation) isRotationDue(listing *quorum.Listing) bool {
 		generation, state := record.SplitInboxSequence(item.Version.Sequence)
 		switch {
 		case record.GetItemID(item.Key).IsAnnouncement():
-		case generation > getGeneration(control)+acknowledgementLead:
+		case generation > o.getFloor(control)+acknowledgementLead:
 			// A faulty member has supplied this entry, and no rotation would free its acknowledgement.
 		case state == record.StateAcknowledged:
 			excess++
@@ -234,7 +234,7 @@ func (o *ownerOperation) isRotationDue(listing *quorum.Listing) bool {
 func (o *ownerOperation) rotate(listing *quorum.Listing, next record.Announcement, onDone func(saved *record.Record, err error)) {
 	control := listing.GetControl().Record
 	next.Peak = record.FindPeakCapacities(listing.ListItems(), control.DecodeInboxControl().InboxLimits, next.InboxLimits)
-	o.write(control, []*record.Record{o.signAcknowledgement(next.BuildID(), getGeneration(control)+1)}, func(err error) {
+	o.write(control, []*record.Record{o.signAcknowledgement(next.BuildID(), o.getFloor(control)+1)}, func(err error) {
 		if err != nil {
 			onDone(nil, err)
 		} else {
@@ -243,14 +243,14 @@ func (o *ownerOperation) rotate(listing *quorum.Listing, next record.Announcemen
 	})
 }
 
-// retireFloor raises the floor of control, which is saved, unless another device has replaced control.
+// retireFloor raises the floor of control, which is saved, unless another device has replaced control, or an era has begun.
 func (o *ownerOperation) retireFloor(control *record.Record, next record.Announcement, onDone func(saved *record.Record, err error)) {
-	floor := getGeneration(control)
+	floor := o.getFloor(control)
 	o.list(lookup.ListOptions{MinControl: control.Sequence}, func(listing *quorum.Listing, err error) {
 		if o.discardsOverflow && hasItems(err) && len(listing.OverfullTags) > 0 {
 			err = nil
 		}
-		if err != nil || listing.GetControl().Version != control.Version() {
+		if err != nil || listing.GetControl().Version != control.Version() || o.getFloor(control) != floor {
 			onDone(nil, err)
 			return
 		}
@@ -259,7 +259,7 @@ func (o *ownerOperation) retireFloor(control *record.Record, next record.Announc
 		for _, item := range listing.ListItems() {
 			r := listing.GetRecord(item.Key)
 			// The copy that another device has carried may not be saved.
-			if r != nil && r.Kind == record.KindEntry && !listing.IsOverfull(item.Key) && (getGeneration(r) == floor || r.Sequence == sequence) {
+			if r != nil && r.Kind == record.KindEntry && !listing.IsOverfull(item.Key) && (getGeneration(r) <= floor || r.Sequence == sequence) {
 				carried = append(carried, o.sign(o.key, record.KindEntry, sequence, r.Value))
 			}
 		}

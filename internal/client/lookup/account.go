@@ -28,16 +28,13 @@ var (
 // GetHighest passes the highest version of key to onDone that any write has announced, saved or not, and the era of its range.
 func (c *Client) GetHighest(key keyspace.Key, timeout time.Duration, onDone func(record.Version, uint16, error)) env.Cancel {
 	return c.readHighest(key, c.computeDeadline(timeout), func(highest *record.Record, err error) {
-		var era uint16
-		if route := c.router.FindRoute(key); route != nil {
-			era = route.Config.Era
-		}
-		onDone(getVersion(highest), era, err)
+		onDone(getVersion(highest), c.findEra(key), err)
 	}).Stop
 }
 
-// checkSigner returns found, the result for a name of an account, unless control excludes it.
-func checkSigner(found, control GetResult) GetResult {
+// checkSigner returns found, the result for a name of an account, unless control excludes it. A revocation that the
+// client has seen counts too, even if a rollback has lost it.
+func (c *Client) checkSigner(found, control GetResult) GetResult {
 	switch {
 	case control.Record.IsAccountDeletion() || found.Record.IsAccountDeletion():
 		return GetResult{Err: ErrAccountDeleted}
@@ -45,7 +42,8 @@ func checkSigner(found, control GetResult) GetResult {
 	case control.Err != nil:
 		return control
 	case found.Record == nil:
-	case control.Record != nil && found.Record.IsRevokedBy(control.Record):
+	case found.Record.IsRevokedBy(control.Record) ||
+		found.Record.IsRevokedBy(cmp.Or(c.cache.getRecord(record.MaskItem(found.Record.Key()), 0), control.Record)):
 		err := fmt.Errorf("%w: %w: device %s has signed the latest version; write the name again", ErrUnavailable, ErrSignerRevoked,
 			found.Record.Certificate.Device)
 		return GetResult{Err: err}
@@ -64,10 +62,10 @@ func (c *Client) ResolveListed(listing *quorum.Listing, r *record.Record) *GetRe
 	}
 	for _, listed := range []*record.Record{r, control} {
 		if c.cache.getMinVersion(listed.Key()) != listed.Version() {
-			c.cache.remember(observation{GetResult: GetResult{Record: listed}})
+			c.cache.remember(observation{GetResult: GetResult{Record: listed, Era: listing.Eras.Current}})
 		}
 	}
-	return new(checkSigner(GetResult{Record: r}, GetResult{Record: control}))
+	return new(c.checkSigner(GetResult{Record: r}, GetResult{Record: control}))
 }
 
 // Get passes a version of key to onDone that is no older than the last saved write, nor than any version that this client
@@ -78,10 +76,10 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 	var cancelControl env.Cancel
 	deadline := c.computeDeadline(options.Timeout)
 	readControl := func() {
-		cancelControl = c.getUnchecked(record.MaskItem(key), GetOptions{Timeout: c.getRemainingTime(deadline)}, func(result GetResult) {
+		cancelControl = c.getUnchecked(record.MaskItem(key), GetOptions{Timeout: c.getRemainingTime(deadline), AllowsRollback: true}, func(result GetResult) {
 			control = &result
 			if found != nil {
-				onDone(checkSigner(*found, *control))
+				onDone(c.checkSigner(*found, *control))
 			}
 		})
 	}
@@ -89,7 +87,7 @@ func (c *Client) Get(key keyspace.Key, options GetOptions, onDone func(GetResult
 		found = &result
 		switch {
 		case control != nil:
-			onDone(checkSigner(*found, *control))
+			onDone(c.checkSigner(*found, *control))
 		case cancelControl != nil:
 		case result.Record != nil && result.Record.Certificate != nil && !record.IsControlKey(key):
 			readControl()
@@ -147,7 +145,7 @@ func (w *accountWatch) checkProgress() {
 		w.cancelRead = nil
 		w.deliver(*checked)
 	case w.cancelRead == nil:
-		w.cancelRead = w.client.Get(record.MaskItem(w.key), GetOptions{}, func(control GetResult) {
+		w.cancelRead = w.client.Get(record.MaskItem(w.key), GetOptions{AllowsRollback: true}, func(control GetResult) {
 			w.cancelRead = nil
 			if control.Err != nil {
 				w.cancelRead = w.client.env.After(time.Second, func() {
@@ -157,7 +155,7 @@ func (w *accountWatch) checkProgress() {
 			} else if w.latest != checked {
 				w.checkProgress()
 			}
-			w.deliver(checkSigner(*checked, control))
+			w.deliver(w.client.checkSigner(*checked, control))
 		})
 	}
 }
@@ -174,7 +172,7 @@ func (w *accountWatch) deliver(result GetResult) {
 
 // startInAccount starts the running write with the certificates of a cached control record, or else of the current one.
 func (q *putQueue) startInAccount() {
-	control := q.client.cache.getRecord(record.MaskItem(q.key))
+	control := q.client.GetCached(record.MaskItem(q.key)).Record
 	if control != nil && q.certify(control) == nil {
 		q.startUnderSaved(control)
 	} else {
@@ -198,7 +196,7 @@ func (q *putQueue) startUnderCurrent() {
 func (q *putQueue) readControl(onDone func(*record.Record)) {
 	c, w := q.client, q.running
 	w.describeStep("while reading the devices of the account")
-	w.cancelStep = c.Get(record.MaskItem(q.key), GetOptions{Timeout: c.getRemainingTime(w.deadline)}, func(control GetResult) {
+	w.cancelStep = c.Get(record.MaskItem(q.key), GetOptions{Timeout: c.getRemainingTime(w.deadline), AllowsRollback: true}, func(control GetResult) {
 		if control.Err != nil {
 			q.finishWrite(control.Err)
 		} else {
@@ -223,7 +221,9 @@ func (q *putQueue) certify(control *record.Record) error {
 	}
 	q.generation = record.GetControlGeneration(control.Sequence)
 	for _, p := range w.puts {
-		p.draft.Certificate = &record.Certificate{Root: control.Certificate.Root, Device: p.owner.ID(), Signature: value.Devices[index].Signature}
+		p.draft.Certificate = &record.Certificate{
+			Root: control.Certificate.Root, Device: p.owner.ID(), Signature: value.Devices[index].Signature, Generation: q.generation,
+		}
 	}
 	return nil
 }

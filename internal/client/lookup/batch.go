@@ -12,7 +12,7 @@ import (
 )
 
 // recordOverhead bounds the encoded size of a record without its name and value. A promise has promiseOverhead more.
-const recordOverhead, promiseOverhead, certificateSize = 128, 64, 129
+const recordOverhead, promiseOverhead, certificateSize = 128, 64, 133
 
 // maxQuerySize limits the records of one query to about the largest single record. At the default upload limit, a leader
 // cannot pass message.MaxBatchSize on to its group before the client replaces it.

@@ -22,6 +22,8 @@ const (
 type minVersionEntry struct {
 	version   record.Version
 	isExpired bool
+	// era is the latest one in which the range has had version. A rollback to a later era may have lost it.
+	era uint16
 	// unconfirmed is the record of version if few members hold it. No read could succeed without it once they are gone.
 	unconfirmed *record.Record
 }
@@ -63,15 +65,26 @@ func (c *versionCache) hasExpired(key keyspace.Key, version record.Version) bool
 	return minVersion.isExpired && minVersion.version == version
 }
 
-// getRecord returns the newest record of key that is cached, or nil.
-func (c *versionCache) getRecord(key keyspace.Key) *record.Record {
-	if minVersion, _ := c.minVersions.Get(key); minVersion.unconfirmed != nil {
-		return minVersion.unconfirmed
+// getEra returns the era in which the minimum version of key was last seen.
+func (c *versionCache) getEra(key keyspace.Key) uint16 {
+	minVersion, _ := c.minVersions.Get(key)
+	return minVersion.era
+}
+
+// getRecord returns the newest record of key that is cached, or nil. One that was last seen before era is no result, unless
+// it is final: the votes for older versions would confirm it, although a rollback has lost it.
+func (c *versionCache) getRecord(key keyspace.Key, era uint16) *record.Record {
+	minVersion, _ := c.minVersions.Get(key)
+	cached := minVersion.unconfirmed
+	if cached == nil {
+		cached, _ = c.confirmed.Get(key)
 	}
-	if cached, found := c.confirmed.Get(key); found {
-		return cached
+	if cached == nil {
+		cached, _ = c.blobs.Get(key)
 	}
-	cached, _ := c.blobs.Get(key)
+	if cached != nil && minVersion.era < era && !cached.IsFinal() {
+		return nil
+	}
 	return cached
 }
 
@@ -85,7 +98,10 @@ func (c *versionCache) remember(seen observation) {
 	if version.Compare(c.getMinVersion(key)) < 0 {
 		return
 	}
-	entry := minVersionEntry{version: version, isExpired: seen.Expired || c.hasExpired(key, version)}
+	entry := minVersionEntry{version: version, isExpired: seen.Expired || c.hasExpired(key, version), era: max(seen.Era, r.Era())}
+	if previous, _ := c.minVersions.Get(key); previous.version == version {
+		entry.era = max(entry.era, previous.era)
+	}
 	c.confirmed.Remove(key)
 	switch {
 	case r.Kind == record.KindBlob && !entry.isExpired:

@@ -13,8 +13,11 @@ import (
 	"pollen.example/pollen/internal/format/record"
 )
 
-// GetCached returns the newest record of key that the client has read or saved, or nil. It may be outdated.
-func (c *Client) GetCached(key keyspace.Key) *record.Record { return c.cache.getRecord(key) }
+// GetCached returns the newest record of key that the client has read or saved, if any. It may be outdated.
+func (c *Client) GetCached(key keyspace.Key) GetResult {
+	era := max(c.findEra(key), c.cache.getEra(key))
+	return GetResult{Record: c.cache.getRecord(key, era), Era: era}
+}
 
 // parallelBatchCount limits the batches of one WriteInbox in the write queue, where the owner's other writes wait behind them.
 const parallelBatchCount = 6
@@ -23,6 +26,7 @@ const parallelBatchCount = 6
 type inboxWrite struct {
 	client   *Client
 	control  *record.Record
+	era      uint16
 	unsent   []*record.Record
 	deadline time.Duration
 	onDone   func(error)
@@ -39,8 +43,9 @@ type inboxBatch struct {
 // WriteInbox saves control and records, which belong to one inbox. Without records, control may be an announcement.
 // Each query includes control, so
 // that no member judges by an older one. If the members' control record excludes a record, the error wraps record.ErrInvalid.
-func (c *Client) WriteInbox(control *record.Record, records []*record.Record, timeout time.Duration, onDone func(error)) env.Cancel {
-	w := &inboxWrite{client: c, control: control, unsent: records, deadline: c.computeDeadline(timeout)}
+// So it does if the range has left era, in which the caller has read the inbox.
+func (c *Client) WriteInbox(control *record.Record, era uint16, records []*record.Record, timeout time.Duration, onDone func(error)) env.Cancel {
+	w := &inboxWrite{client: c, control: control, era: era, unsent: records, deadline: c.computeDeadline(timeout)}
 	w.onDone = func(err error) {
 		if err == nil {
 			c.rememberSaved(control)
@@ -70,7 +75,7 @@ func (w *inboxWrite) startBatch() {
 	records := slices.Concat([]*record.Record{w.control}, w.unsent[:min(len(w.unsent), message.MaxBatchRecords)])
 	count, size := countFitting(records, keyspace.Prefix{})
 	w.unsent, w.running = w.unsent[count-1:], append(w.running, b)
-	r := &round{client: c, onSend: func() { w.isSent = true }, onDone: func(result roundResult) { w.finishBatch(b, result) }}
+	r := &round{client: c, readEra: w.era, onSend: func() { w.isSent = true }, onDone: func(result roundResult) { w.finishBatch(b, result) }}
 	r.write = message.Write{Records: records[:count], WriteTerms: message.WriteTerms{AllowsNewer: true}}
 	b.cancelStep = c.env.After(w.deadline-c.env.Now(), func() { r.onDone(roundResult{err: newQueueTimeoutError(key)}) })
 	b.releaseWindow = c.writes.Enqueue(w.control, key, size, w.deadline, func(err error) {

@@ -46,6 +46,7 @@ func (w *keyWrite) readBase() {
 	c, isFinal := w.client, w.last.draft.IsFinal()
 	// An aggregator holds reads, so its answer would be outdated whenever other devices write the name.
 	options := GetOptions{Timeout: c.getRemainingTime(w.deadline), IsInAccount: w.last.draft.IsSignedByDevice(), bypassesAggregators: true}
+	options.AllowsRollback = record.IsAccount(w.last.draft.Owner) && w.last.draft.Name == ""
 	var base GetResult
 	var highest *record.Record
 	pendingCount := 2
@@ -124,7 +125,9 @@ func (w *keyWrite) isSuperseded(base, highest *record.Record) bool {
 func (w *keyWrite) handleFence(result roundResult) {
 	newer := result.base
 	// Few members may hold it. Later reads must still return it, or each attempt would begin with the older base.
-	w.client.cache.remember(observation{GetResult: GetResult{Record: newer}})
+	if newer != nil {
+		w.client.cache.remember(observation{GetResult: GetResult{Record: newer, Era: result.config.Era}})
+	}
 	w.fenceConfig = result.config
 	switch {
 	case errors.Is(result.err, errContested) || errors.Is(result.err, errEarlierEra) && w.last.owner != nil:

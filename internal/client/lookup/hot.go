@@ -9,11 +9,16 @@ import (
 func (r *read) CountVotes() int { return r.call.CountVotes() }
 
 // GetHeldRecord implements aggregation.Reader.
-func (r *read) GetHeldRecord() *record.Record { return r.held.Complete.Record }
+func (r *read) GetHeldRecord() (held *record.Record, era uint16) {
+	return r.held.Complete.Record, r.era
+}
 
 // AddAttestation implements aggregation.Reader. If verified is below the client's minimum version,
 // the members decide the read.
 func (r *read) AddAttestation(verified *record.Record, votes *quorum.Tally) {
+	if votes != nil {
+		r.adoptEra(votes.Config().Era)
+	}
 	r.held.Add(verified)
 	if !r.finishIfBlob() {
 		r.decide(votes, r.call.Stop)

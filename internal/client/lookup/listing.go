@@ -112,7 +112,15 @@ func (r *listingRead) scheduleTick() {
 	})
 }
 
-func (r *listingRead) AcceptRoute(target *routing.Route) { r.fetcher = newSetFetcher(r, target) }
+// AcceptRoute drops the items that were seen in an earlier era, since a rollback may have lost them.
+func (r *listingRead) AcceptRoute(target *routing.Route) {
+	if target.Config.Era > r.held.Eras.Current {
+		r.held, r.initialControl = quorum.NewListing(r.key), 0
+		r.held.Eras = target.Config.GetEras()
+		r.covered = map[record.Version]bool{r.held.ComputeVersion(): true}
+	}
+	r.fetcher = newSetFetcher(r, target)
+}
 
 // BuildQuery sets IsFallback, because no aggregator answers such a read.
 func (r *listingRead) BuildQuery(header message.QueryHeader, needsValue bool) message.Query {

@@ -30,6 +30,9 @@ type GetOptions struct {
 	NeedsNoQuorum bool
 	// IsInAccount says that the key is that of a name in an account. It saves the round trip for the control record.
 	IsInAccount bool
+	// AllowsRollback makes the read return the version of the range, even if a rollback has lost a later one that the client
+	// has returned. It is for control records, without which nobody could write again.
+	AllowsRollback bool
 
 	// ignored, unless it is zero, makes the read discard that version and newer ones. It is then not shared.
 	ignored record.Version
@@ -48,6 +51,8 @@ type GetResult struct {
 	Expired bool
 	// Listing is set instead of Record in a watch of a listing key.
 	Listing *quorum.Listing
+	// Era is that of the range when its members voted.
+	Era uint16
 	// Err wraps ErrUnavailable. The other fields are then zero.
 	Err error
 }
@@ -57,6 +62,8 @@ type observation struct {
 	GetResult
 	// isConfirmed is quorum.Tally.IsConfirmed for the version of Record.
 	isConfirmed bool
+	// restored is the state of the range if Err says that a rollback has lost the minimum version, and otherwise nil.
+	restored *GetResult
 }
 
 type readState uint8
@@ -81,6 +88,8 @@ type read struct {
 	startedAt time.Duration
 
 	held quorum.Candidates
+	// era is the latest one of the range that the read knows. held has nothing that was last seen before it.
+	era uint16
 	// laterEraRecord is a verified record of a later era than that of the target so far, or nil.
 	laterEraRecord *record.Record
 	// check is the latest query about an expiry time, or nil.
@@ -91,11 +100,14 @@ type read struct {
 
 // getUnchecked is Get without the control record of an account.
 func (c *Client) getUnchecked(key keyspace.Key, options GetOptions, onDone func(GetResult)) env.Cancel {
-	if cached := c.cache.getRecord(key); (quorum.Candidate{Record: cached}).IsBlob() {
+	if cached := c.cache.getRecord(key, 0); (quorum.Candidate{Record: cached}).IsBlob() {
 		return c.env.After(0, func() { onDone(GetResult{Record: cached}) })
 	}
 	return c.readQuorum(key, options, func(seen observation) {
 		c.cache.remember(seen)
+		if options.AllowsRollback && seen.restored != nil {
+			seen.GetResult = *seen.restored
+		}
 		onDone(seen.GetResult)
 	})
 }
@@ -137,7 +149,7 @@ func (r *read) startAfter(delay time.Duration) {
 		if r.state != readWaiting {
 			return
 		}
-		r.held.Add(c.cache.getRecord(call.Key))
+		r.adoptEra(c.findEra(call.Key))
 		r.startedAt, r.hot = c.env.Now(), c.aggregation.NewRead(r, call.Key, call.Deadline, call.Trace)
 		call.AddCleanup(r.hot.Stop)
 		if !r.bypassesAggregators {
@@ -158,9 +170,21 @@ func (r *read) queryMembers() {
 }
 
 func (r *read) AcceptRoute(target *routing.Route) {
+	if target.Config.Era > r.era {
+		r.adoptEra(target.Config.Era)
+	}
 	if r.laterEraRecord != nil && r.laterEraRecord.Era() <= target.Config.Era {
 		r.held.Add(r.laterEraRecord)
+		r.laterEraRecord = nil
 	}
+}
+
+// adoptEra drops the candidates if era is later than theirs, and adds the cached record.
+func (r *read) adoptEra(era uint16) {
+	if era > r.era {
+		r.era, r.held = era, quorum.Candidates{Ignored: r.held.Ignored}
+	}
+	r.held.Add(r.client.cache.getRecord(r.call.Key, r.era))
 }
 
 func (r *read) BuildQuery(header message.QueryHeader, needsValue bool) message.Query {
@@ -201,10 +225,14 @@ func (r *read) Evaluate() bool {
 func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 	key, cache, config := r.call.Key, r.client.cache, votes.Config()
 	// A concurrent operation of this client may have raised the minimum version.
-	r.held.Add(cache.getRecord(key))
+	r.adoptEra(config.Era)
 	minVersion := cache.getMinVersion(key)
+	awaited := minVersion
+	if cache.getEra(key) < config.Era {
+		awaited = record.Version{}
+	}
 	for _, held := range r.held.List() {
-		outcome := votes.DecideRead(quorum.Read{Key: key, Held: held, MinVersion: minVersion, KnownExpiry: r.findKnownExpiry(held)})
+		outcome := votes.DecideRead(quorum.Read{Key: key, Held: held, MinVersion: awaited, KnownExpiry: r.findKnownExpiry(held)})
 		if outcome == quorum.ReadNeedsExpiry && !r.isCheckingExpiry() {
 			r.startExpiryCheck(held)
 		}
@@ -218,11 +246,14 @@ func (r *read) decide(votes *quorum.Tally, stop func()) bool {
 			r.client.ranker.AddForwardingOutcome(config.Members[slot].ID, false)
 			r.call.Trace.Emit(tracing.Rejected, config.Members[slot].ID, "voted for sequence %d", votes.GetVote(slot).Version.Sequence)
 		}
-		result := GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired}
+		result := GetResult{Record: held.Record, Expired: outcome == quorum.ReadExpired, Era: config.Era}
+		seen := observation{GetResult: result, isConfirmed: votes.IsConfirmed(held.Version)}
 		if outcome == quorum.ReadReopened {
-			result = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, key, config.Prefix)}
+			seen.GetResult = GetResult{Err: fmt.Errorf("%w: %w, and key %.8s in %s has not been written since", ErrUnavailable, ErrReopened, key, config.Prefix)}
+		} else if held.Version.Compare(minVersion) < 0 {
+			seen.GetResult, seen.restored = GetResult{Err: newVersionLostError(key, minVersion, held.Version)}, &result
 		}
-		r.notifyWaiters(observation{result, votes.IsConfirmed(held.Version)})
+		r.notifyWaiters(seen)
 		return true
 	}
 	return false
@@ -242,6 +273,14 @@ func (r *read) finishIfBlob() bool {
 	r.call.Stop()
 	r.notifyWaiters(observation{GetResult: GetResult{Record: r.held.Complete.Record}})
 	return true
+}
+
+// findEra returns the era of the cached route of key, or 0.
+func (c *Client) findEra(key keyspace.Key) uint16 {
+	if route := c.router.FindRoute(key); route != nil {
+		return route.Config.Era
+	}
+	return 0
 }
 
 // getVersion returns the version of r, or that of an absent key if r is nil.

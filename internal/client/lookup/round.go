@@ -35,6 +35,8 @@ type round struct {
 	client *Client
 	call   *collection.Call
 	write  message.Write
+	// readEra is the era in which the client has read a control record that it writes back, which may be of an earlier one.
+	readEra uint16
 	// onSend, if set, runs once, before the first query.
 	onSend func()
 	// isRepeatable ends the round at the first proven conflict, without waiting whether the other members are a quorum.
@@ -118,7 +120,7 @@ func (r *round) AcceptRoute(target *routing.Route) {
 		return
 	}
 	for index, own := range r.write.Records {
-		if !own.IsFinal() && own.Era() < target.Config.Era {
+		if !own.IsFinal() && max(own.Era(), r.readEra) < target.Config.Era {
 			r.finish(roundResult{err: errEarlierEra, index: index, config: target.Config})
 			return
 		}

@@ -16,8 +16,7 @@ import (
 	"pollen.example/pollen/internal/network/routing"
 )
 
-// Promises order the writes. The clock is only the first guess of a sequence, and a wrong one costs another prepare. It also
-// lets the writes after a restore from an archive outrank those that the restore has undone.
+// Promises order the writes. The clock is only the first guess of a sequence, and a wrong one costs another prepare.
 const (
 	// clockShift converts Unix milliseconds to a sequence number.
 	clockShift   = 8
@@ -89,17 +88,13 @@ type sequenceSpace struct{ first, last, clock uint64 }
 
 // findSequenceSpace returns the generation of the running write of key if that is in an account, and else the latest era.
 func (c *Client) findSequenceSpace(key keyspace.Key, known uint64) sequenceSpace {
-	now := c.env.WallTime()
+	now, era := c.env.WallTime(), max(record.Version{Sequence: known}.Era(), c.findEra(key))
 	if q := c.puts[key]; q != nil && q.generation != 0 {
 		clock := min(uint64(max(now.Unix()-accountClockStart, 0))<<accountClockShift, 1<<(record.GenerationShift-1))
-		first := q.generation << record.GenerationShift
+		first := record.GetWriteGeneration(q.generation, era) << record.GenerationShift
 		return sequenceSpace{first, first | (1<<record.GenerationShift - 1), clock}
 	}
-	era := known >> record.EraShift
-	if route := c.router.FindRoute(key); route != nil {
-		era = max(era, uint64(route.Config.Era))
-	}
-	first := era << record.EraShift
+	first := uint64(era) << record.EraShift
 	return sequenceSpace{first, first | maxEraOffset, min(uint64(max(now.UnixMilli(), 0)), maxClockSequence>>clockShift) << clockShift}
 }
 

@@ -50,7 +50,11 @@ func (r watchReader) ReadQuorum(key keyspace.Key, ignored record.Version, isBack
 			if errors.Is(err, ErrIncomplete) {
 				err = nil
 			}
-			onDone(watch.Result{Listing: listing, Err: err}, true)
+			result := watch.Result{Listing: listing, Err: err}
+			if listing != nil {
+				result.Era = listing.Eras.Current
+			}
+			onDone(result, true)
 		})
 	}
 	options := GetOptions{Timeout: watch.ReadTimeout, ignored: ignored, isBackground: isBackground}

@@ -45,7 +45,9 @@ type Result struct {
 	Expired bool
 	// Listing is set instead of Record for a listing key.
 	Listing *quorum.Listing
-	Err     error
+	// Era is that of the range when its members voted.
+	Era uint16
+	Err error
 }
 
 func (r Result) getVersion() record.Version {

@@ -139,6 +139,9 @@ func (s *subscription) handleReply(isServed, isCurrent bool) {
 	switch {
 	case !isServed:
 		s.handleFailure()
+	case isCurrent && w.precedesEra():
+		// The member has no newer version, but a rollback may have lost the current one.
+		w.schedulePoll(0)
 	case isCurrent:
 		s.failureCount = 0
 		w.markChecked(s.sentAt)
@@ -149,6 +152,12 @@ func (s *subscription) handleReply(isServed, isCurrent bool) {
 		w.schedulePoll(0)
 		s.scheduleRetry(mismatchRetryDelay, func() bool { return s.sent == w.getState() })
 	}
+}
+
+// precedesEra reports whether the range has begun an era since the current state was read.
+func (w *watch) precedesEra() bool {
+	route := w.set.router.FindRoute(w.key)
+	return route != nil && route.Config.Era > w.current.Era
 }
 
 func (w *watch) getState() message.WatchedState {
@@ -262,7 +271,7 @@ func (w *watch) acceptPushed() {
 	route := w.set.router.FindRoute(w.key)
 	isEligible := route != nil && r.IsValidIn(record.NewEras(route.Config.Era, 0)) && stored.Version.Compare(w.set.reader.GetMinVersion(w.key)) >= 0
 	if agreeingCount >= agreementCount && w.isFresh && isEligible && w.isLive(r) {
-		w.accept(Result{Record: r}, false)
+		w.accept(Result{Record: r, Era: route.Config.Era}, false)
 	}
 }
 

@@ -7,8 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/client/account"
-	"pollen.example/pollen/internal/client/inbox"
-	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/host/node"
@@ -73,49 +71,5 @@ func TestKnownBugRollbackMakesARevokedDeviceValid(t *testing.T) {
 		require.ElementsMatch(t, []identity.ID{laptop, phone}, devices)
 		revokeLaptop()
 		require.Equal(t, []identity.ID{phone}, listDevices())
-	})
-}
-
-// Anyone who has kept the control record that the rollback has lost can send it again.
-func TestKnownBugControlRecordFromBeforeARollbackDropsLaterEntries(t *testing.T) {
-	slowtest.Skip(t)
-	c, owner := startRing(t, 30, 0), cluster.OwnerKey
-	// Each change of the limits is a rotation.
-	setCapacity := func(name string, capacity uint16) {
-		limits := record.InboxLimits{StrangerCapacity: capacity, TicketCapacity: 1}
-		requireSuccess(c, func(onDone func(error)) { c.Client.Inboxes.Create(owner, name, limits, lookup.WriteOptions{}, onDone) })
-	}
-	appendEntry := func(name string) {
-		requireSuccess(c, func(onDone func(error)) {
-			c.Client.Inboxes.Append(inbox.Append{Owner: owner.ID(), Name: name, Sender: owner}, func(_ record.ItemID, err error) { onDone(err) })
-		})
-	}
-	countEntries := func(name string) (entryCount int) {
-		requireSuccess(c, func(onDone func(error)) {
-			c.Client.Inboxes.List(owner.ID(), name, 0, func(entries []inbox.Entry, err error) {
-				entryCount = len(entries)
-				onDone(err)
-			})
-		})
-		return entryCount
-	}
-	setCapacity("rotated", 8)
-	setCapacity("unchanged", 8)
-	var lostControl *record.Record
-	rollBack(c, func() {
-		for rotation := range uint16(record.OpenGenerationCount + 1) {
-			setCapacity("rotated", 9+rotation)
-		}
-		lostControl = c.Client.Client.GetCached(record.DeriveInboxKey(owner.ID(), "rotated"))
-	})
-	appendEntry("rotated")
-	appendEntry("unchanged")
-	require.Equal(t, 1, countEntries("rotated"))
-	requireSuccess(c, func(onDone func(error)) { c.Client.Client.WriteInbox(lostControl, nil, time.Minute, onDone) })
-	entryCount := countEntries("rotated")
-	knownbug.ExpectFailure(t, "actual +: 0", func(t require.TestingT) { require.Equal(t, 1, entryCount) }, func() {
-		require.Equal(t, 1, countEntries("unchanged"))
-		appendEntry("rotated")
-		require.Equal(t, 1, countEntries("rotated"))
 	})
 }

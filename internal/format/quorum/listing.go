@@ -29,9 +29,9 @@ func NewListing(key keyspace.Key) *Listing {
 	return &Listing{controlKey: record.MaskItem(key), items: map[keyspace.Key]Candidate{}}
 }
 
-// Clone returns a listing with the items of l.
+// Clone returns a listing with the items and eras of l.
 func (l *Listing) Clone() *Listing {
-	return &Listing{controlKey: l.controlKey, items: maps.Clone(l.items)}
+	return &Listing{Eras: l.Eras, controlKey: l.controlKey, items: maps.Clone(l.items)}
 }
 
 // IsOverfull reports whether key has one of OverfullTags.
@@ -53,7 +53,8 @@ func (l *Listing) GetRecord(key keyspace.Key) *record.Record { return l.items[ke
 
 // Covers reports whether l holds item or something that replaces it.
 func (l *Listing) Covers(item record.Item) bool {
-	return l.items[item.Key].Version.Compare(item.Version) >= 0 || l.GetControl().Version.Compare(item.Version) > 0
+	control := l.GetControl().Version
+	return l.items[item.Key].Version.Compare(item.Version) >= 0 || control.CoversItems() && control.Compare(item.Version) > 0
 }
 
 // Add merges item, which is authentic. verified is its record, or nil.
@@ -61,7 +62,7 @@ func (l *Listing) Add(item record.Item, verified *record.Record) {
 	if l.Covers(item) {
 		return
 	}
-	if item.Key == l.controlKey {
+	if item.Key == l.controlKey && item.Version.CoversItems() {
 		maps.DeleteFunc(l.items, func(_ keyspace.Key, held Candidate) bool { return held.Version.Compare(item.Version) < 0 })
 	}
 	l.items[item.Key] = Candidate{verified, item.Version}

@@ -57,11 +57,13 @@ func deriveAccountKey(account identity.ID, name string) keyspace.Key {
 // Certificate names the signer of a record of an account. In the control record, Device is Root and Signature is zero.
 type Certificate struct {
 	Root, Device identity.ID
-	// Signature is that of Root, for Device and the generation of the record.
+	// Signature is that of Root, for Device and Generation.
 	Signature identity.Signature
+	// Generation is zero if it is that of the record. See GetWriteGeneration.
+	Generation uint64
 }
 
-// Code implements wire.Value.
+// Code implements wire.Value. Record.Code adds Generation.
 func (e *Certificate) Code(c *wire.Codec) {
 	e.Root.Code(c)
 	e.Device.Code(c)
@@ -129,6 +131,27 @@ func GetControlGeneration(sequence uint64) uint64 {
 	return sequence>>EraShift<<(EraShift-GenerationShift) | sequence&MaxRevision
 }
 
+// GetNextControlSequence returns the sequence of the control record that follows highest in a range of era.
+func GetNextControlSequence(highest uint64, era uint16) uint64 {
+	next := max(highest, uint64(era)<<EraShift) + 1
+	if next>>EraShift > 0 {
+		next |= keepsItemsBit
+	}
+	return next
+}
+
+// GetWriteGeneration returns the generation in which a device signs with a certificate of certified, in a range of era. The
+// root key is offline, so after a rollback that is revision 0 of the new era, which no control record begins. It outranks the
+// generations that the rollback has lost, and the next control record outranks it.
+func GetWriteGeneration(certified uint64, era uint16) uint64 {
+	return max(certified, GetControlGeneration(uint64(era)<<EraShift))
+}
+
+// hasEarlierCertificate reports whether a device has signed r in revision 0 of an era.
+func (r *Record) hasEarlierCertificate() bool {
+	return r.IsSignedByDevice() && r.GetGeneration()&MaxRevision == 0
+}
+
 // SignAccountControl returns the control record with sequence, and certifies its devices anew. With RevocationSequence, it
 // returns the deletion of the account, which covers all its names.
 func SignAccountControl(networkID [32]byte, root *identity.Key, sequence uint64, control AccountControl) (*Record, error) {
@@ -168,11 +191,12 @@ func (r *Record) IsSignedByDevice() bool { return r.Certificate != nil && r.Name
 // GetGeneration returns the generation of r, which a device has signed.
 func (r *Record) GetGeneration() uint64 { return r.Sequence >> GenerationShift }
 
-// IsRevokedBy reports whether control, the control record of the account of r, excludes the device that has signed r.
+// IsRevokedBy reports whether control, the control record of the account of r or nil, excludes the device that has signed r.
 // Members and readers both apply it.
 func (r *Record) IsRevokedBy(control *Record) bool {
-	if control.Kind != KindRevocation && r.GetGeneration() > GetControlGeneration(control.Sequence) {
-		return false
+	// Only a record with a certificate of its own generation shows that a later control record lists its device.
+	if control == nil || control.Kind != KindRevocation && r.GetGeneration() > GetControlGeneration(control.Sequence) && !r.hasEarlierCertificate() {
+		return r.hasEarlierCertificate()
 	}
 	value := control.DecodeAccountControl()
 	index := value.FindDevice(r.Certificate.Device)
@@ -184,12 +208,14 @@ func (r *Record) validateAccountFields() error {
 	switch {
 	case e == nil || DeriveAccount(e.Root) != r.Owner || e.Root.HasSmallOrder() || e.Device.HasSmallOrder():
 		return fmt.Errorf("%w: owner %s and the certificate do not belong together", ErrInvalid, r.Owner)
-	case r.Name != "" && (r.Kind > KindTombstone || r.GetGeneration()&MaxRevision == 0):
-		return fmt.Errorf("%w: a device signs only values and tombstones, from generation 1 on", ErrInvalid)
+	case r.Name != "" && r.Kind > KindTombstone:
+		return fmt.Errorf("%w: a device signs only values and tombstones", ErrInvalid)
+	case r.hasEarlierCertificate() != (e.Generation != 0) || e.Generation != 0 && e.Generation >= r.GetGeneration():
+		return fmt.Errorf("%w: generation %d allows no certificate with generation %d", ErrInvalid, r.GetGeneration(), e.Generation)
 	case r.Name != "":
 		return ValidateName(r.Name)
 	}
-	isRevision := r.Kind == KindValue && r.Sequence%(1<<EraShift) <= MaxRevision &&
+	isRevision := r.Kind == KindValue && r.Sequence%keepsItemsBit <= MaxRevision &&
 		(r.Role != RoleRecord || wire.Decode(r.Value, new(AccountControl)) == nil)
 	if *e != (Certificate{Root: e.Root, Device: e.Root}) || r.ExpiresAt != 0 || !isRevision && r.Kind != KindRevocation {
 		return fmt.Errorf("%w: the control record of account %s is malformed", ErrInvalid, r.Owner)

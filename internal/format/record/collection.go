@@ -18,6 +18,9 @@ const (
 	itemIDOffset = 4
 	// listingRoleBits are the role bits that no Role has.
 	listingRoleBits = 3
+	// keepsItemsBit is set in the sequence of the control record of an account after era 0. That exceeds the sequences of the
+	// names of earlier eras, which a rollback keeps.
+	keepsItemsBit = 1 << (EraShift - 1)
 	// The markers of the two kinds of collection. See blobMarker.
 	inboxMarker, accountMarker = 0xfe, 0xfd
 )
@@ -48,6 +51,9 @@ func IsControlKey(key keyspace.Key) bool { return key == MaskItem(key) }
 func IsCoveredBy(key, controlKey keyspace.Key) bool {
 	return GetItemID(key) != ItemID{} && MaskItem(key) == controlKey
 }
+
+// CoversItems reports whether a control record of version v covers the lower versions of its items. See keepsItemsBit.
+func (v Version) CoversItems() bool { return v.Sequence&keepsItemsBit == 0 || v.IsRevocation() }
 
 // DeriveListingKey returns the key at which members vote on the whole collection of key. It holds no record.
 func DeriveListingKey(key keyspace.Key) keyspace.Key {

@@ -57,10 +57,18 @@ func SplitInboxSequence(sequence uint64) (generation uint64, state EntryState) {
 	return sequence >> stateBits, EntryState(sequence % (1 << stateBits))
 }
 
+// GetInboxFloor returns the floor of r, the control record of an inbox, in a range of era. A new era closes all generations of
+// the earlier ones, so no control record that a rollback has lost covers a later entry. Their entries stay until a rotation
+// has carried them.
+func (r *Record) GetInboxFloor(era uint16) uint64 {
+	floor, _ := SplitInboxSequence(max(r.Sequence, uint64(era)<<EraShift))
+	return floor
+}
+
 // IsPremature reports whether version, that of an item of the inbox with the control record r, is an append to a generation that
 // is not open yet. Its holder has never acknowledged it, because an append includes its control record. Only a transfer supplies it.
 func (r *Record) IsPremature(version Version) bool {
-	floor, _ := SplitInboxSequence(max(r.Sequence, uint64(version.Era())<<EraShift))
+	floor := r.GetInboxFloor(version.Era())
 	generation, state := SplitInboxSequence(version.Sequence)
 	return state == StateAppended && generation > floor+OpenGenerationCount
 }

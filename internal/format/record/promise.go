@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 
 	"pollen.example/pollen/internal/format/identity"
@@ -57,7 +58,7 @@ func (r *Record) BuildPromise(networkID [32]byte, role Role, salt uint64) (*Reco
 func (r *Record) addSignature(batch *identity.Batch, networkID [32]byte) {
 	message := r.buildSignedMessage(networkID)
 	if e := r.Certificate; r.IsSignedByDevice() {
-		batch.Add(e.Root, buildCertificateMessage(networkID, e.Device, r.GetGeneration()), e.Signature)
+		batch.Add(e.Root, buildCertificateMessage(networkID, e.Device, cmp.Or(e.Generation, r.GetGeneration())), e.Signature)
 	}
 	if r.Kind == KindEntry {
 		r.addEnvelopeSignatures(batch, networkID)

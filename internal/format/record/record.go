@@ -157,6 +157,9 @@ func (r *Record) Prepare(signer identity.ID) error {
 	if !r.IsInInbox() && r.Certificate == nil {
 		r.Owner = signer
 	}
+	if e := r.Certificate; e != nil && e.Generation == r.GetGeneration() {
+		r.Certificate = &Certificate{Root: e.Root, Device: e.Device, Signature: e.Signature}
+	}
 	r.ValueHash = sha256.Sum256(r.Value)
 	return r.validateFields()
 }
@@ -319,6 +322,9 @@ func (r *Record) Code(c *wire.Codec) {
 	}
 	c.String(&r.Name, MaxNameSize)
 	wire.Uint(c, &r.Sequence)
+	if r.hasEarlierCertificate() {
+		wire.Uint(c, &r.Certificate.Generation)
+	}
 	wire.Uint(c, &r.ExpiresAt)
 	r.Signature.Code(c)
 	isPromise, isFence := r.Role == RolePromise, r.Role == RoleFence

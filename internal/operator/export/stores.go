@@ -136,8 +136,9 @@ func (v *inventory) exportRange(ctx context.Context, part ring.Part, output Outp
 	compareKeys := func(a, b keyspace.Key) int { return bytes.Compare(a[:], b[:]) }
 	for _, key := range slices.SortedFunc(maps.Keys(newest), compareKeys) {
 		// A peer stores no record of a future era, so a later one shows a group that no store has belonged to.
-		if newest[key].Era() > exported.Era {
-			exported = archive.Range{Prefix: part.Prefix, Era: newest[key].Era()}
+		// It does not show a discard.
+		if era := newest[key].Era(); era > exported.Era {
+			exported = archive.Range{Prefix: part.Prefix, Era: era, KeptEraCount: era - exported.GetMinEra()}
 		}
 		records = append(records, newest[key].Record)
 	}

@@ -174,7 +174,8 @@ func (l *loader) beginRun(known *ring.ResetList, conflicting []keyspace.Prefix) 
 // isPlanCurrent reports whether the reset of the plan has this loader's key, and no later one in list overlaps it.
 func (l *loader) isPlanCurrent(list *ring.ResetList) bool {
 	return !slices.ContainsFunc(l.plan.ranges, func(r plannedRange) bool {
-		return !list.IsLoader(l.LoaderKey.ID(), r.prefix) || list.FindLatest(r.prefix).Number != l.plan.getNumber()
+		return !list.IsLoader(l.LoaderKey.ID(), r.prefix) || list.FindLatest(r.prefix).Number != l.plan.getNumber() ||
+			!l.hasRequestedEras(list, r)
 	})
 }
 

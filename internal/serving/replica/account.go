@@ -6,10 +6,13 @@ import (
 )
 
 // checkDeviceRecord applies the revocations and the limit of an account to r, a record or promise. See spec/account.pml.
-func (v *Replica) checkDeviceRecord(r *record.Record) message.VoteStatus {
+func (v *Replica) checkDeviceRecord(r *record.Record, eras record.Eras) message.VoteStatus {
 	key := r.NameKey()
 	control := v.loadRecord(record.MaskItem(key))
-	if control != nil && (r.IsRevokedBy(control) || r.GetGeneration() < control.DecodeAccountControl().MinGeneration) {
+	if !control.IsValidIn(eras) {
+		control = nil
+	}
+	if r.IsRevokedBy(control) || control != nil && r.GetGeneration() < control.DecodeAccountControl().MinGeneration {
 		return message.VoteInvalid
 	}
 	if v.findRegisters(key) != (registers{}) {

@@ -6,9 +6,9 @@ import (
 )
 
 // checkCollections returns the first refusal of checkCollection, or VoteSaved.
-func (v *Replica) checkCollections(records []*record.Record) message.VoteStatus {
+func (v *Replica) checkCollections(records []*record.Record, eras record.Eras) message.VoteStatus {
 	for _, r := range records {
-		status := v.checkCollection(r, records)
+		status := v.checkCollection(r, records, eras)
 		if status != message.VoteSaved {
 			return status
 		}
@@ -18,9 +18,9 @@ func (v *Replica) checkCollections(records []*record.Record) message.VoteStatus 
 
 // checkCollection returns VoteSaved if the control record allows r. A writer puts its own control record first in records.
 // The check applies to a stored record too: a transfer may have supplied that after the control record had excluded it.
-func (v *Replica) checkCollection(r *record.Record, records []*record.Record) message.VoteStatus {
+func (v *Replica) checkCollection(r *record.Record, records []*record.Record, eras record.Eras) message.VoteStatus {
 	if r.IsSignedByDevice() {
-		return v.checkDeviceRecord(r)
+		return v.checkDeviceRecord(r, eras)
 	}
 	if r.Kind != record.KindEntry && r.Kind != record.KindAcknowledgement {
 		return message.VoteSaved
@@ -37,12 +37,12 @@ func (v *Replica) checkCollection(r *record.Record, records []*record.Record) me
 	if control == nil {
 		return message.VoteInvalid
 	}
-	return v.checkInboxRecord(r, control, len(records))
+	return v.checkInboxRecord(r, control, len(records), eras.Current)
 }
 
 // checkInboxRecord applies the generations and the limits of an inbox to r, one of recordCount records. See spec/inbox.pml.
-func (v *Replica) checkInboxRecord(r, control *record.Record, recordCount int) message.VoteStatus {
-	floor, _ := record.SplitInboxSequence(control.Sequence)
+func (v *Replica) checkInboxRecord(r, control *record.Record, recordCount int, era uint16) message.VoteStatus {
+	floor := control.GetInboxFloor(era)
 	generation, state := record.SplitInboxSequence(r.Sequence)
 	switch {
 	case generation <= floor || state == record.StateAppended && generation > floor+record.OpenGenerationCount:

@@ -202,7 +202,7 @@ func (v *Replica) checkRecords(membership Membership, records []*record.Record) 
 	case slices.ContainsFunc(records, isInvalid):
 		return message.VoteInvalid
 	}
-	return v.checkCollections(records)
+	return v.checkCollections(records, membership.Config.GetEras())
 }
 
 // change is the part of a write that the store lacks.

@@ -74,7 +74,7 @@ func (n *node) listCovered(entry Entry) (keys []keyspace.Key) {
 	if promise != nil && promise.Role == record.RolePromise && promise.Version.Compare(entry.Version) <= 0 {
 		keys = append(keys, promise.Key)
 	}
-	if record.IsControlKey(entry.Key) {
+	if record.IsControlKey(entry.Key) && entry.Version.CoversItems() {
 		n.selectRange(entry.Key.Prefix(record.SharedKeyBits)).walk(func(item *Entry) bool {
 			if record.IsCoveredBy(item.Key, entry.Key) && item.Version.Compare(entry.Version) < 0 {
 				keys = append(keys, item.Key)
@@ -90,5 +90,8 @@ func (n *node) findControl(key keyspace.Key) *Entry {
 	if record.GetItemID(key) == (record.ItemID{}) {
 		return nil
 	}
-	return n.find(record.MaskItem(key))
+	if control := n.find(record.MaskItem(key)); control != nil && control.Version.CoversItems() {
+		return control
+	}
+	return nil
 }

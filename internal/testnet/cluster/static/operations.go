@@ -72,7 +72,8 @@ func (c *Cluster) Put(p *Peer, draft record.Record) (saved *record.Record) {
 // RequireRecord requires that p reads expected.
 func (c *Cluster) RequireRecord(p *Peer, expected *record.Record) {
 	c.T.Helper()
-	require.Equal(c.T, lookup.GetResult{Record: expected}, c.Get(p, expected.Key()))
+	result := c.Get(p, expected.Key())
+	require.Equal(c.T, lookup.GetResult{Record: expected, Era: result.Era}, result)
 }
 
 // MeasureLatency returns the virtual duration of one read.
