@@ -236,6 +236,14 @@ func TestDiscardedRangeServesOnlyNewWrites(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, d.peers[0].Publish(d.newContext(), signed))
 	require.Greater(t, d.putValue(key).Sequence, sequence)
+
+	// Members forget an expired blob, and no write could end its unavailability.
+	blob := pollen.BlobAddress{Owner: key.Owner(), ExpiresAt: time.Now().Add(-time.Hour)}
+	_, err = d.peers[0].GetBlobAt(d.newContext(), blob)
+	require.ErrorIs(t, err, pollen.ErrExpired)
+	blob.ExpiresAt = time.Now().Add(time.Hour)
+	_, err = d.peers[0].GetBlobAt(d.newContext(), blob)
+	require.ErrorIs(t, err, pollen.ErrReopened)
 }
 
 func TestUnregisteredPeerIsNotReady(t *testing.T) {
