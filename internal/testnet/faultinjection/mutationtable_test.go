@@ -39,7 +39,7 @@ var campaignMutations = []mutation{
 	{"reader_ignores_revocations", "internal/client/lookup/account.go", []string{"found.Record.IsRevokedBy(control.Record)", "false"}, "revoked device"},
 	{
 		"member_ignores_revocations", "internal/serving/replica/account.go",
-		[]string{"r.IsRevokedBy(control) || r.GetGeneration() < control.DecodeAccountControl().MinGeneration", "false"}, "revoked device",
+		[]string{"r.IsRevokedBy(control) || control != nil && r.GetGeneration() < control.DecodeAccountControl().MinGeneration", "false"}, "revoked device",
 	},
 	{"rotation_carries_nothing", "internal/client/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
