@@ -32,8 +32,14 @@ func (c *Client) GetHighest(key keyspace.Key, timeout time.Duration, onDone func
 	}).Stop
 }
 
-// checkSigner returns found, the result for a name of an account, unless control excludes it. A revocation that the
-// client has seen counts too, even if a rollback has lost it.
+// isRevoked reports whether control, which may be nil, excludes the signer of r. A revocation that the client has seen counts
+// too, even if a rollback has lost it.
+func (c *Client) isRevoked(r, control *record.Record) bool {
+	seen := c.cache.getRecord(record.MaskItem(r.Key()), 0)
+	return r.IsRevokedBy(control) || seen != nil && r.IsRevokedBy(seen)
+}
+
+// checkSigner returns found, the result for a name of an account, unless control excludes it.
 func (c *Client) checkSigner(found, control GetResult) GetResult {
 	switch {
 	case control.Record.IsAccountDeletion() || found.Record.IsAccountDeletion():
@@ -42,8 +48,7 @@ func (c *Client) checkSigner(found, control GetResult) GetResult {
 	case control.Err != nil:
 		return control
 	case found.Record == nil:
-	case found.Record.IsRevokedBy(control.Record) ||
-		found.Record.IsRevokedBy(cmp.Or(c.cache.getRecord(record.MaskItem(found.Record.Key()), 0), control.Record)):
+	case c.isRevoked(found.Record, control.Record):
 		err := fmt.Errorf("%w: %w: device %s has signed the latest version; write the name again", ErrUnavailable, ErrSignerRevoked,
 			found.Record.Certificate.Device)
 		return GetResult{Err: err}

@@ -36,7 +36,7 @@ func buildVoteSumMutation(expectedFailure string) mutation {
 
 // campaignMutations are found by random faults.
 var campaignMutations = []mutation{
-	{"reader_ignores_revocations", "internal/client/lookup/account.go", []string{"found.Record.IsRevokedBy(control.Record)", "false"}, "revoked device"},
+	{"reader_ignores_revocations", "internal/client/lookup/account.go", []string{"c.isRevoked(found.Record, control.Record)", "false"}, "revoked device"},
 	{
 		"member_ignores_revocations", "internal/serving/replica/account.go",
 		[]string{"r.IsRevokedBy(control) || control != nil && r.GetGeneration() < control.DecodeAccountControl().MinGeneration", "false"}, "revoked device",
