@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"pollen.example/pollen/internal/base/fileio"
 	"pollen.example/pollen/internal/format/identity"
@@ -48,6 +47,11 @@ type NetworkEditor struct {
 // AddRootKey gives a root key to a network that was created without one, and generates the key if
 // RootKeyFile does not exist. The supervisor's key endorses it, so copies of the old file stay usable.
 func (e NetworkEditor) AddRootKey() error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := e.open()
 	if err != nil {
 		return err
@@ -72,6 +76,11 @@ func (e NetworkEditor) AddRootKey() error {
 // UpdateHosts sets the first supervisor's address unless that is empty, and the bootstrap list unless that
 // is nil. It also signs the changes that were made with a text editor.
 func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string) error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := e.openWithRootKey()
 	if err != nil {
 		return err
@@ -86,6 +95,11 @@ func (e NetworkEditor) UpdateHosts(supervisorAddress string, bootstrap []string)
 // PrepareKey is the first step of a key replacement. It generates the next key in DataDirectory
 // and makes the file accept its signatures. It discards a key that was prepared earlier, which may be stolen too.
 func (e NetworkEditor) PrepareKey() error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, pending, err := e.openReplacement()
 	if err != nil {
 		return err
@@ -104,12 +118,17 @@ func (e NetworkEditor) PrepareKey() error {
 	if err := e.writeKey(nextKeyFileName, next); err != nil {
 		return err
 	}
-	return file.Write(e.NetworkFile)
+	return e.write(file)
 }
 
 // ActivateKey makes the prepared key the supervisor's key from its next start on. Signatures of
 // the old key stay valid.
 func (e NetworkEditor) ActivateKey() error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := e.openWithKeys()
 	if err != nil {
 		return err
@@ -135,6 +154,11 @@ func (e NetworkEditor) ActivateKey() error {
 // RetireKeys is the last step of a key replacement. It revokes all keys but the current ones. It fails while a
 // prepared key awaits ActivateKey, because the key to be replaced would stay in use.
 func (e NetworkEditor) RetireKeys() error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, pending, err := e.openReplacement()
 	if err != nil {
 		return err
@@ -227,6 +251,11 @@ func ActivateKey(dataDirectory, networkFile string) error {
 
 // RetireKeys is [NetworkEditor.RetireKeys] without a signature, so the file must be distributed.
 func RetireKeys(networkFile string) error {
+	lock, err := netfile.Lock(networkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := netfile.Read(networkFile)
 	if err != nil {
 		return err
@@ -237,61 +266,4 @@ func RetireKeys(networkFile string) error {
 
 func removeKey(keys []string, removed string) []string {
 	return slices.DeleteFunc(keys, func(key string) bool { return strings.EqualFold(key, removed) })
-}
-
-// open completes the paths of e and reads the network file, with the newer update and resets that the supervisor has received.
-// Each supervisor has its own copy of the file, and signing an outdated one would bring revoked keys back.
-func (e *NetworkEditor) open() (_ *netfile.File, err error) {
-	e.DataDirectory, err = fileio.ResolvePath(e.DataDirectory)
-	if err != nil {
-		return nil, err
-	}
-	e.RootKeyFile = cmp.Or(e.RootKeyFile, filepath.Join(e.DataDirectory, RootKeyFileName))
-	file, err := netfile.Read(e.NetworkFile)
-	if err != nil || file.Root == nil {
-		return file, err
-	}
-	network, err := file.ParseNetwork()
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", e.NetworkFile, err)
-	}
-	saved := daemon.ReadSavedNetwork(e.DataDirectory, network)
-	if saved.Resets != nil {
-		file.SetResets(saved.Resets)
-	}
-	if saved.Revision == network.Revision {
-		return file, nil
-	}
-	if network.Update == nil {
-		return nil, fmt.Errorf(`%s is an edit of revision %d, but the network has revision %d: undo the edit, run "pollen network update", and edit the result`,
-			e.NetworkFile, network.Revision, saved.Revision)
-	}
-	file.AdoptUpdate(saved.Update)
-	return file, nil
-}
-
-// save signs file and writes it.
-func (e *NetworkEditor) save(file *netfile.File) error {
-	if err := e.sign(file); err != nil {
-		return err
-	}
-	return file.Write(e.NetworkFile)
-}
-
-// sign signs file if it has a root key.
-func (e *NetworkEditor) sign(file *netfile.File) error {
-	if file.Root == nil {
-		return nil
-	}
-	rootKey, err := keyfile.Load(e.RootKeyFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w at %s", ErrNoRootKey, e.RootKeyFile)
-	}
-	if err == nil {
-		err = file.Sign(rootKey, time.Now())
-	}
-	if err != nil {
-		return fmt.Errorf("sign %s: %w", e.NetworkFile, err)
-	}
-	return nil
 }

@@ -131,5 +131,7 @@ func TestUpdateRefusesAFileFromBeforeAReplacement(t *testing.T) {
 	require.NoError(t, f.PrepareKey())
 	require.NoError(t, f.ActivateKey())
 	require.NoError(t, outdated.Write(f.NetworkFile))
+	// With this copy, the edit would start from the newest file.
+	require.NoError(t, os.Remove(filepath.Join(f.DataDirectory, "root.key.signed.toml")))
 	require.ErrorContains(t, f.UpdateHosts("127.0.0.1:7500", nil), "does not list")
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"pollen.example/pollen/internal/format/keyfile"
 	"pollen.example/pollen/internal/format/netfile"
@@ -82,4 +83,41 @@ func TestEditOfAnOutdatedCopyKeepsTheChangesOfOtherMachines(t *testing.T) {
 	outdated.Bootstrap = []string{"127.0.0.6:7401"}
 	require.NoError(t, outdated.Write(f.NetworkFile))
 	require.ErrorContains(t, f.UpdateHosts("", nil), "undo the edit")
+}
+
+func TestEditOnTheMachineOfTheRootKeyReinstatesNoRevokedKey(t *testing.T) {
+	f := createKeyFiles(t)
+	offline := supervisor.NetworkEditor{
+		NetworkFile: filepath.Join(t.TempDir(), "outdated.toml"), DataDirectory: t.TempDir(),
+		RootKeyFile: filepath.Join(f.DataDirectory, supervisor.RootKeyFileName),
+	}
+	outdated, err := netfile.Read(f.NetworkFile)
+	require.NoError(t, err)
+	require.NoError(t, outdated.Write(offline.NetworkFile))
+	require.NoError(t, f.PrepareKey())
+	require.NoError(t, f.ActivateKey())
+	require.NoError(t, f.RetireKeys())
+	expected, err := netfile.Read(f.NetworkFile)
+	require.NoError(t, err)
+
+	require.NoError(t, offline.UpdateHosts("", []string{"127.0.0.5:7401"}))
+	actual, err := netfile.Read(offline.NetworkFile)
+	require.NoError(t, err)
+	require.Equal(t, expected.Supervisor, actual.Supervisor)
+	require.Equal(t, []string{"127.0.0.5:7401"}, actual.Bootstrap)
+}
+
+func TestConcurrentEditsAllTakeEffect(t *testing.T) {
+	const editCount = 12
+	f := createKeyFiles(t)
+	var edits errgroup.Group
+	for index := range editCount {
+		edits.Go(func() error {
+			return f.AddSupervisor(fmt.Sprintf("127.0.1.%d:7400", index), keyfile.Generate().ID().String())
+		})
+	}
+	require.NoError(t, edits.Wait())
+	file, err := netfile.Read(f.NetworkFile)
+	require.NoError(t, err)
+	require.Len(t, file.ExtraSupervisors, editCount)
 }

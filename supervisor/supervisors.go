@@ -38,6 +38,11 @@ func CreateKey(dataDirectory string) (string, error) {
 // AddSupervisor lists a further supervisor, which has all rights of the first. If one has that key or address already,
 // the error matches fs.ErrExist.
 func (e NetworkEditor) AddSupervisor(address, key string) error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := e.openWithRootKey()
 	if err != nil {
 		return err
@@ -53,6 +58,11 @@ func (e NetworkEditor) AddSupervisor(address, key string) error {
 // RemoveSupervisor removes the supervisor that has addressOrKey, which must be stopped for good: no reset waits for it any
 // more. What it has signed stays valid until RetireKeys.
 func (e NetworkEditor) RemoveSupervisor(addressOrKey string) error {
+	lock, err := netfile.Lock(e.NetworkFile)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := e.openWithRootKey()
 	if err != nil {
 		return err

@@ -149,6 +149,11 @@ func (c *ringResetCommand) verifyArchive(
 }
 
 func (c *ringResetCommand) saveResets(list *ring.ResetList) error {
+	lock, err := netfile.Lock(c.Network)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	file, err := netfile.Read(c.Network)
 	if err != nil {
 		return err
