@@ -179,7 +179,7 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	})
 	n.Groups, err = group.New(group.Options{
 		Env: e, Transport: wrappedTransport, Mux: mux, Network: network, Key: options.Key, Store: n.store,
-		Router: n.Router, Contact: n.getContact, MayBePruned: pruner.MayBePruned,
+		Router: n.Router, Contact: n.getContact, MayBePruned: pruner.MayBePruned, CheckSupervisor: n.FetchNetworkUpdate,
 		SkipsSupervisor: func(index int) bool { return n.enrollment.SkipsSupervisor(index) },
 	})
 	if err != nil {

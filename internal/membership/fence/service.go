@@ -21,6 +21,8 @@ type Options struct {
 	// ID is that of the local peer.
 	ID           identity.ID
 	ListSuspects func(*ring.Config) ring.Slots
+	// CheckSupervisor, if set, compares network files with a supervisor whose key may have been replaced.
+	CheckSupervisor func(ring.Contact)
 }
 
 // Service obtains the Leases of a peer from the supervisors, and grants leases to other members.
@@ -29,6 +31,8 @@ type Service struct {
 	leases  *Leases
 	// requestedAt is the time of the latest request to a supervisor.
 	requestedAt time.Duration
+	// isUnanswered is set from such a request until any supervisor replies.
+	isUnanswered bool
 }
 
 // NewService returns a Service without a lease, which answers requests on mux.
@@ -45,6 +49,7 @@ func (s *Service) IsFenced(prefix keyspace.Prefix) bool { return !s.leases.Cover
 func (s *Service) StartRequest() (acceptReply func(*message.WriteLeaseReply)) {
 	request := s.leases.StartRequest()
 	return func(reply *message.WriteLeaseReply) {
+		s.isUnanswered = false
 		if s.isUsableGrant(reply) {
 			s.leases.Add(request, keyspace.Prefix{})
 		}
@@ -65,6 +70,11 @@ func (s *Service) RequestFromSupervisor(index int) {
 	for offset := range min(2, network.CountSupervisors()) {
 		s.requestLease(network.GetSupervisor(index+offset), keyspace.Prefix{}, acceptReply)
 	}
+	// A request for an old key gets no reply, and so would hide a reset.
+	if s.isUnanswered && s.options.CheckSupervisor != nil {
+		s.options.CheckSupervisor(network.GetSupervisor(index))
+	}
+	s.isUnanswered = true
 }
 
 // requestLease sends one datagram. It waits for the reply longer than the failure detector would, so that slow links alone

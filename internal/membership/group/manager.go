@@ -47,6 +47,8 @@ type Options struct {
 	Contact func() (ring.Contact, bool)
 	// SkipsSupervisor, if set, reports whether the peer does not register with the supervisor that has index.
 	SkipsSupervisor func(index int) bool
+	// CheckSupervisor is that of fence.Options.
+	CheckSupervisor func(ring.Contact)
 	// MayBePruned reports whether slot in sources may have erased the value of key that expires at expiresAt.
 	MayBePruned func(key keyspace.Key, expiresAt uint64, sources *ring.Config, slot int) bool
 }
@@ -109,6 +111,7 @@ func New(options Options) (*Manager, error) {
 	}, options.Mux)
 	g.leases = fence.NewService(fence.Options{
 		Env: g.env, Transport: g.transport, Network: g.network, Timing: g.timing, ID: g.key.ID(), ListSuspects: g.detector.ListSuspects,
+		CheckSupervisor: options.CheckSupervisor,
 	}, options.Mux)
 	g.startTransferServices(options)
 	g.learners = g.newLearners()

@@ -122,7 +122,7 @@ func TestUpdateSpreadsWhenAllKnownMembersAreGone(t *testing.T) {
 	require.Equal(t, c.published.Revision, bootstrap.Parameters.Revision)
 }
 
-func TestKnownBugMembersThatMissedANewKeyStopMinutesAfterAReset(t *testing.T) {
+func TestKnownBugReplacedMembersServeUntilTheirNextLeaseRequest(t *testing.T) {
 	slowtest.Skip(t)
 	c := startCluster(t)
 	lost := c.Supervisor.Proofs()[0].Base
@@ -144,7 +144,7 @@ func TestKnownBugMembersThatMissedANewKeyStopMinutesAfterAReset(t *testing.T) {
 			c.Deliver(virtual.DefaultDelay, packet)
 		}
 	})
-	reconnectedAt, bound := c.Now(), c.published.Timing.Lease/2
+	reconnectedAt, bound := c.Now(), time.Minute
 	require.True(t, c.RunUntil(bound, func() bool {
 		return !slices.ContainsFunc(members, func(p process) bool { return p.Groups.FindConfig(lost.Ref) != nil })
 	}))

@@ -162,7 +162,7 @@ func (s *Service) extendCheck(peer ring.Contact) {
 }
 
 // CheckPeer compares revisions with peer now.
-func (s *Service) CheckPeer(peer ring.Contact) { s.sendRevision(peer, rpc.CallOptions{}, func() {}) }
+func (s *Service) CheckPeer(peer ring.Contact) { s.compareRevisions(peer, func() {}) }
 
 // CheckRandomPeers compares revisions with a few peers now.
 func (s *Service) CheckRandomPeers() { s.compareWithSample(checkSize) }
