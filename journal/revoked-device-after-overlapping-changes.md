@@ -10,7 +10,7 @@
 The laptop is then still neither saved nor read. But a thief could sign the last sequence of the new generation, and colluders could spread that over a name. The next change ends this, which is normally the retry of the loser.
 I considered certifying devices only in the [marked copy](unsaved-control-records.md). That closes it, but each process would then have to save that copy before its first put.
 
-**The retry (lead 4 of the tester).** A change that had sent its record and lost could add a device again that someone had seen and revoked meanwhile, or the reverse. It now ends with an unknown outcome if a later generation can have undone it.
+**The retry (lead 4 of the tester, which another then showed on 64 real peers).** A change that had sent its record and lost could add a device again that someone had seen and revoked meanwhile, or the reverse. It now ends with an unknown outcome if a later generation can have undone it.
 
 **Cost.** A change that meets another fence uses a further revision. An addition that has lost to a concurrent revocation of any device can end with an unknown outcome, and must be repeated.
 

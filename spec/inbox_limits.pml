@@ -2,17 +2,20 @@
  * The order of the control records of an inbox. inbox.pml shows what a listing returns, so this model has only its rule: a
  * listing has at least what was saved before it began, and at most what was sent. A record that was sent can arrive at any time.
  *
- * A version is (floor, hash). A change of the limits has a higher hash than a rotation, and the order of two changes is
- * arbitrary. A first call changes the limits to OTHER, and fails at any step. A second call then sets EXPECTED, which with
- * EXISTING are the current limits. Another device rotates meanwhile. Each announces a floor and its limits before it signs them.
+ * A version is (floor, hash). The first record of a call has a higher hash than a rotation, and the order of two of a kind is
+ * arbitrary. Each signer announces a floor and its limits first. A first call sets the limits 0, and fails at any step. A second
+ * call then sets the limits 1, which with EXISTING are the current ones. Another device rotates meanwhile.
+ *
+ * With SLOW, the first call does not fail, and the second begins once it has sent a record. No other device rotates.
  *
  * Checked: once the second call has succeeded, every listing finds its limits.
  */
+#ifdef SLOW
+#define MAX_FLOOR 6
+#else
 #define MAX_FLOOR 4
-#define OTHER 0
-#define EXPECTED 1
+#endif
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-/* The hashes: 0 and 1 for a rotation with those limits, and 2 and 3 for a change. is_swapped reverses each pair. */
 #define VERSION(floor, is_change, limits) (4 * (floor) + 2 * (is_change) + ((limits) ^ is_swapped))
 #define FLOOR(version) ((version) / 4)
 #define LIMITS(version) (((version) % 2) ^ is_swapped)
@@ -20,8 +23,8 @@
 bit is_swapped;
 int sent;
 byte saved;
-/* The highest saved floors that a change and a rotation have announced with OTHER. */
-byte announced_change, announced_rotation;
+/* The highest saved floors that a change and a rotation have announced, by their limits. */
+byte changes[2], rotations[2];
 bool has_failed;
 
 inline list() {
@@ -31,42 +34,28 @@ inline list() {
 	}
 }
 
-inline write(version) {
-	sent = sent | 1 << (version);
-	saved = MAX(saved, version)
-}
-
 /* It saves base, and signs the next floor unless its listing finds another control record. */
 inline rotate(is_change, limits) {
 	atomic {
 		saved = MAX(saved, base);
-		announced_change = (is_change && limits == OTHER -> MAX(announced_change, FLOOR(base) + 1) : announced_change);
-		announced_rotation = (!is_change && limits == OTHER -> MAX(announced_rotation, FLOOR(base) + 1) : announced_rotation)
+		if
+		:: is_change -> changes[limits] = MAX(changes[limits], FLOOR(base) + 1)
+		:: else -> rotations[limits] = MAX(rotations[limits], FLOOR(base) + 1)
+		fi
 	}
 	list();
 	if
-	:: listed == base && FLOOR(base) < MAX_FLOOR ->
-		write(VERSION(FLOOR(base) + 1, is_change, limits));
-		base = VERSION(FLOOR(base) + 1, is_change, limits)
+	:: atomic { listed == base && FLOOR(base) < MAX_FLOOR -> base = VERSION(FLOOR(base) + 1, is_change, limits); sent = sent | 1 << base; own = base; listed = 0 }
+		saved = MAX(saved, base)
 	:: else
 	fi
 }
 
-proctype first_call() {
-	byte base, listed;
-	list();
-	base = listed;
-	do
-	:: rotate(1, OTHER); list(); base = listed
-	od unless { has_failed }
-}
-
 proctype rotator() {
-	byte base, listed;
+	byte base, listed, own;
 end:
 	do
-	:: list();
-		base = listed;
+	:: atomic { list(); base = listed; own = 0 }
 		if
 		:: base != 0 -> rotate(0, LIMITS(base))
 		:: else
@@ -74,40 +63,70 @@ end:
 	od
 }
 
-proctype second_call() {
-	byte base, listed, min_floor;
-	atomic {
-		has_failed = true;
+#ifdef WEAK_REPEAT_OVER_LATER_CALL
+#define MAY_BE_REPLACED false
+#else
+#define MAY_BE_REPLACED (own != 0 && LIMITS(listed) != limits && (FLOOR(listed) > FLOOR(own) || FLOOR(listed) >= min_floor))
+#endif
+#ifdef WEAK_REPEAT_AS_A_CHANGE
+#define IS_CHANGE true
+#else
+#define IS_CHANGE (own == 0)
+#endif
+
+/* own is the latest control record that the call has sent. */
+proctype call(bit limits) {
+	byte base, listed, min_floor, own;
+	{
+		atomic {
+#ifdef SLOW
+			limits == 0 || sent != 0;
+#else
+			has_failed = has_failed || limits == 1;
+#endif
 #ifndef WEAK_IGNORE_EARLIER_CHANGE
-		min_floor = announced_change + 1
+			min_floor = changes[1 - limits] + 1
 #endif
-	}
-	do
-	:: atomic {
-#ifndef WEAK_IGNORE_ROTATION
-			min_floor = MAX(min_floor, announced_rotation + 1);
-#endif
-			list()
 		}
-		if
-		:: listed == 0 || LIMITS(listed) != EXPECTED || FLOOR(listed) < min_floor -> base = listed; rotate(1, EXPECTED)
-		:: else ->
+		do
+		:: atomic {
+#ifndef WEAK_IGNORE_ROTATION
+				min_floor = MAX(min_floor, rotations[1 - limits] + 1);
+#endif
+				list()
+			}
 			if
-			:: listed == base -> break
-			:: else -> base = listed; saved = MAX(saved, base)
+			:: MAY_BE_REPLACED -> goto finished
+			:: !MAY_BE_REPLACED && (listed == 0 || LIMITS(listed) != limits || FLOOR(listed) < min_floor) -> base = listed; rotate(IS_CHANGE, limits)
+			:: else ->
+				if
+				:: listed == own -> break
+				:: else -> own = listed; saved = MAX(saved, own)
+				fi
 			fi
-		fi
-	od;
-	list();
-	assert(LIMITS(listed) == EXPECTED)
+		od;
+		list();
+		assert(limits == 0 || LIMITS(listed) == 1)
+	} unless { limits == 0 && has_failed }
+finished:
+	base = 0; listed = 0; min_floor = 0; own = 0
 }
 
 init {
 	atomic {
 		select(is_swapped : 0 .. 1);
 #ifdef EXISTING
-		saved = VERSION(1, 1, EXPECTED);
+		saved = VERSION(1, 1, 1);
 #endif
-		run first_call(); run rotator(); run second_call()
+#ifdef SLOW
+		/* An earlier call may have failed, so that the first call rotates twice. */
+		if
+		:: changes[1] = FLOOR(saved) + 1
+		:: skip
+		fi;
+#else
+		run rotator();
+#endif
+		run call(0); run call(1)
 	}
 }

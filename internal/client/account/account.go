@@ -223,7 +223,7 @@ type Name struct {
 	Result *lookup.GetResult
 }
 
-// ListNames passes the sorted names to onDone that had a saved record before the call, except validly deleted ones.
+// ListNames passes the sorted names to onDone that had a saved record before the call, except those whose Result would be a deletion.
 // With lookup.ErrIncomplete it passes some of them.
 func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone func([]Name, error)) env.Cancel {
 	return c.Lookup.List(record.DeriveKey(account, ""), lookup.ListOptions{Timeout: timeout}, func(listing *quorum.Listing, err error) {
@@ -237,8 +237,11 @@ func (c *Client) ListNames(account identity.ID, timeout time.Duration, onDone fu
 		var names []Name
 		for _, item := range listing.ListItems() {
 			r := listing.GetRecord(item.Key)
-			if r.IsSignedByDevice() && r.IsValidIn(listing.Eras) && (!r.IsDeletion() || r.IsRevokedBy(listing.GetControl().Record)) {
-				names = append(names, Name{r.Name, c.Lookup.ResolveListed(listing, r)})
+			if !r.IsSignedByDevice() || !r.IsValidIn(listing.Eras) {
+				continue
+			}
+			if result := c.Lookup.ResolveListed(listing, r); result == nil || result.Classify() != lookup.OutcomeDeleted {
+				names = append(names, Name{r.Name, result})
 			}
 		}
 		slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.Name, b.Name) })

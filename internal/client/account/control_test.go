@@ -238,3 +238,22 @@ func TestRewrittenNamesUseNoAllowance(t *testing.T) {
 	_, err := f.put(f.AddReader(f.proof), phone, "too many", "")
 	require.ErrorIs(t, err, lookup.ErrQuota)
 }
+
+func TestReadAfterAListingIsNoOlderThanItsTombstone(t *testing.T) {
+	f := startFixture(t, 4)
+	reader, old := f.addAccountClient(), f.requirePut(phone, "profile", "old")
+	draft := *old
+	draft.Kind, draft.Value, draft.Sequence = record.KindTombstone, nil, old.Sequence+1
+	unsaved, err := record.Sign(draft, f.Parameters.ID, phone)
+	require.NoError(t, err)
+	f.StoreRecord(unsaved, f.members)
+	require.Empty(t, static.Await(f.Cluster, func(onDone func([]account.Name)) {
+		reader.ListNames(f.id, 0, func(names []account.Name, _ error) { onDone(names) })
+	}))
+	for _, member := range f.members {
+		member.Store.Discard(old.Key())
+	}
+	f.StoreRecord(old, f.members)
+	found := static.Await(f.Cluster, func(onDone func(lookup.GetResult)) { reader.Lookup.Get(old.Key(), lookup.GetOptions{}, onDone) })
+	require.Equal(t, lookup.OutcomeDeleted, found.Classify())
+}

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"pollen.example/pollen/internal/base/env"
@@ -46,8 +47,11 @@ func (o *creation) read() {
 		switch control := listing.GetControl(); {
 		case isAbsent:
 			o.writeFirstControl(listing.Eras.Current)
+		case o.mayBeReplacedBy(control.Record):
+			o.onDone(fmt.Errorf("%w: a concurrent call has set other limits, which may have replaced those of this one", lookup.ErrUnavailable))
 		case control.Record.DecodeInboxControl().InboxLimits != o.limits || getGeneration(control.Record) < o.minFloor:
-			o.rotate(listing, record.Announcement{InboxLimits: o.limits}, o.handleWrite)
+			// A call that begins after the limits are in effect must outrank their repetition, as it does a rotation.
+			o.rotate(listing, record.Announcement{InboxLimits: o.limits, IsRotation: o.sent != nil}, o.handleWrite)
 		case control.Version != o.saved:
 			// A rotation that has missed this record is in the listing after it is saved.
 			o.writeControl(control.Record, o.handleWrite)
@@ -55,6 +59,13 @@ func (o *creation) read() {
 			o.onDone(nil)
 		}
 	})
+}
+
+// mayBeReplacedBy reports whether control can be that of a call that has followed the record that o has sent. Another
+// rotation would then apply o twice.
+func (o *creation) mayBeReplacedBy(control *record.Record) bool {
+	return o.sent != nil && control.DecodeInboxControl().InboxLimits != o.limits &&
+		(control.Sequence > o.sent.Sequence || getGeneration(control) >= o.minFloor)
 }
 
 // raiseMinFloor ignores the calls that begin after the first listing. They are concurrent, and two would otherwise never end.

@@ -275,3 +275,28 @@ func TestLowerCapacityMakesNoListingIncomplete(t *testing.T) {
 	f.rotate(1)
 	require.ElementsMatch(t, ids, f.listIDs())
 }
+
+func TestWatchReportsThatAListingWithTheSameEntriesIsCompleteAgain(t *testing.T) {
+	slowtest.Skip(t)
+	f := startFixture(t, 7, testLimits)
+	f.storeEntries(f.members, f.signEntries(nil, 3, 0, 1))
+	before := f.readRecords(f.members[0])
+	f.storeEntries(f.members[:1], f.signEntries(nil, 3, 1, 1))
+	f.members[0].Intercept = func(request *rpc.Request) bool {
+		_, isFetch := request.Message.(*message.RecordBatchRequest)
+		return isFetch
+	}
+	for _, member := range f.members[5:] {
+		member.Intercept = func(*rpc.Request) bool { return true }
+	}
+	var latest error
+	f.addClient().Watch(f.Owner.ID(), inboxName, nil, func(_ []inbox.Entry, err error) { latest = err })
+	f.RunFor(35 * time.Second)
+	require.ErrorIs(t, latest, lookup.ErrIncomplete)
+	f.replaceRecords(f.members[:1], before)
+	for _, member := range f.members {
+		member.Intercept = nil
+	}
+	f.RunFor(time.Minute)
+	require.NoError(t, latest)
+}

@@ -108,17 +108,47 @@ func TestRepeatedCreateRotatesNothing(t *testing.T) {
 	}
 }
 
-func TestOverlappingCreatesBothSucceed(t *testing.T) {
+func TestOverlappingCreatesEndAndOneSucceeds(t *testing.T) {
 	f := startFixture(t, 7, testLimits)
 	pendingCount := 0
+	var saved []record.InboxLimits
 	for capacity := range uint16(3) {
 		pendingCount++
-		f.addClient().Create(f.Owner, inboxName, record.InboxLimits{StrangerCapacity: capacity}, lookup.WriteOptions{}, func(err error) {
-			require.NoError(t, err)
+		limits := record.InboxLimits{StrangerCapacity: capacity}
+		f.addClient().Create(f.Owner, inboxName, limits, lookup.WriteOptions{}, func(err error) {
 			pendingCount--
+			if err == nil {
+				saved = append(saved, limits)
+			} else {
+				require.ErrorIs(t, err, lookup.ErrOutcomeUnknown)
+			}
 		})
 	}
-	require.True(t, f.RunUntil(time.Minute, func() bool { return pendingCount == 0 }))
+	require.True(t, f.RunUntil(5*time.Second, func() bool { return pendingCount == 0 }))
+	require.Contains(t, saved, f.readLimits())
+}
+
+// The later call restores the first limits, and rotations may drop its announcement.
+func TestSlowCreateDoesNotUndoALaterOne(t *testing.T) {
+	for rotationCount := range 3 {
+		f := startFixture(t, 4, testLimits)
+		var err error
+		slow := f.AddReader(f.proof)
+		sent, release := f.holdControl(inbox.DefaultLimits, func() {
+			client := &inbox.Client{Env: slow, Lookup: slow.Client, NetworkID: f.Parameters.ID}
+			client.Create(f.Owner, inboxName, inbox.DefaultLimits, lookup.WriteOptions{Timeout: time.Minute}, func(result error) { err = result })
+		})
+		f.StoreRecord(sent, f.members)
+		slow.Delay = 5 * time.Second
+		release()
+		require.NoError(t, f.create(testLimits))
+		f.rotate(rotationCount)
+		expected := f.readLimits()
+		slow.Delay = 0
+		f.RunFor(time.Minute)
+		require.Equal(t, expected, f.readLimits())
+		require.ErrorIs(t, err, lookup.ErrOutcomeUnknown)
+	}
 }
 
 func TestCreateThatFailsAfterItsWriteHasAnUnknownOutcome(t *testing.T) {

@@ -41,8 +41,8 @@ type ownerOperation struct {
 
 	key     *identity.Key
 	options lookup.WriteOptions
-	// isSent says that a record with the effect of the call has left the client.
-	isSent bool
+	// sent is the control record of the latest writeEffect, or nil.
+	sent *record.Record
 	// discardsOverflow lets a rotation drop the entries of the senders that have exceeded their capacity.
 	discardsOverflow bool
 }
@@ -54,7 +54,7 @@ func (c *Client) newOwnerOperation(owner *identity.Key, name string, options loo
 
 // withOutcome returns onDone, with lookup.ErrOutcomeUnknown in the error of any step after writeEffect.
 func (o *ownerOperation) withOutcome(onDone func(error)) func(error) {
-	return func(err error) { onDone(lookup.AddOutcome(err, o.isSent)) }
+	return func(err error) { onDone(lookup.AddOutcome(err, o.sent != nil)) }
 }
 
 // writeEffect is write for the records by which the call takes effect. A control record that is sent after the caller has
@@ -64,7 +64,7 @@ func (o *ownerOperation) writeEffect(control *record.Record, records []*record.R
 		o.cancelStep = o.Env.After(0, func() { onDone(o.options.CheckCancelled()) })
 		return
 	}
-	o.isSent = true
+	o.sent = control
 	if o.options.OnAttempt != nil {
 		o.options.OnAttempt(control)
 	}

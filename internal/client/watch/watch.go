@@ -68,8 +68,8 @@ type listener struct {
 }
 
 type listenerState struct {
-	version                       record.Version
-	isExpired, isFresh, hasResult bool
+	version                                  record.Version
+	isExpired, isPartial, isFresh, hasResult bool
 }
 
 func (w *watch) stop() {
@@ -209,6 +209,7 @@ func (w *watch) deliver(result Result) {
 	state := listenerState{hasResult: true}
 	if result.Err == nil {
 		state.version, state.isExpired, state.isFresh = w.version, result.Expired, true
+		state.isPartial = result.Listing != nil && result.Listing.IsPartial
 	}
 	for _, l := range slices.Clone(w.listeners) {
 		if l.state != state && (l.hasRead || result.Err != nil) && slices.Contains(w.listeners, l) {

@@ -10,7 +10,7 @@ const announcementTag = 2
 // of its floor and of the next. spec/inbox_limits.pml is the model.
 type Announcement struct {
 	InboxLimits
-	// IsRotation says that the signer only copies the limits from the previous control record.
+	// IsRotation says that the signer only repeats limits that an earlier control record has had.
 	IsRotation bool
 	// Peak has the highest capacities that the inbox has had, InboxLimits included.
 	Peak Capacities
