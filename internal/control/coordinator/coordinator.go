@@ -122,10 +122,11 @@ type Supervisor struct {
 	// hasResetWholeRing is set once a loader has published a reset of all keys, which replaces any that the store lacks.
 	hasResetWholeRing bool
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
-	lastListNumber  uint64
-	buildCount      int
-	crawlCount      int
-	ordersCheckedAt time.Duration
+	lastListNumber     uint64
+	buildCount         int
+	fullListCheckCount int
+	crawlCount         int
+	ordersCheckedAt    time.Duration
 	// invalidProofs holds when each address last sent a proof that failed verification.
 	invalidProofs *lru.Cache[netip.AddrPort, time.Duration]
 	// verifying holds the addresses whose proof is being verified.

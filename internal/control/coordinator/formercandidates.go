@@ -20,14 +20,19 @@ func (s *Supervisor) codeFormerCandidates(c *wire.Codec) {
 	wire.SliceFunc(c, &s.formerCandidates, ring.MaxCandidates, wire.Ref[ring.Contact])
 }
 
-// setFormerCandidates saves the first occurrence of each peer in contacts, up to the size of a full reserve.
-func (s *Supervisor) setFormerCandidates(contacts []*ring.Contact) {
+// removeDuplicates keeps the first occurrence of each peer in contacts.
+func removeDuplicates(contacts []*ring.Contact) []*ring.Contact {
 	isSeen := map[identity.ID]bool{}
-	contacts = slices.DeleteFunc(contacts, func(contact *ring.Contact) bool {
+	return slices.DeleteFunc(contacts, func(contact *ring.Contact) bool {
 		isDuplicate := isSeen[contact.ID]
 		isSeen[contact.ID] = true
 		return isDuplicate
 	})
+}
+
+// setFormerCandidates saves the distinct peers in contacts, up to the size of a full reserve.
+func (s *Supervisor) setFormerCandidates(contacts []*ring.Contact) {
+	contacts = removeDuplicates(contacts)
 	s.formerCandidates = contacts[:min(len(contacts), admission.CountReserveCandidates(s.network.GroupSize))]
 	s.writeState(formerCandidatesStateName, wire.Func(s.codeFormerCandidates))
 }
@@ -53,15 +58,23 @@ func (s *Supervisor) fetchFormerCandidates(g *group, onDone func()) {
 	s.callAllMembers(g.config(), &message.ListRequest{Tag: message.NewTag(g.config().Hash())}, func(replies []message.Message) {
 		contacts := slices.Clone(s.formerCandidates)
 		for _, reply := range replies {
-			if held, isList := reply.(*message.ListReply); isList && held.List != nil && held.List.Number >= g.config().ListNumber && held.List.Verify(s.network) == nil {
-				for _, candidate := range held.List.Candidates {
-					contacts = append(contacts, &candidate)
-				}
-			}
+			contacts = append(contacts, s.readHeldCandidates(g.config(), reply)...)
 		}
 		s.setFormerCandidates(contacts)
 		onDone()
 	})
+}
+
+// readHeldCandidates returns the candidates in reply, which may be nil, if it holds a list that the members of config may use.
+func (s *Supervisor) readHeldCandidates(config *ring.Config, reply message.Message) (contacts []*ring.Contact) {
+	held, isList := reply.(*message.ListReply)
+	if !isList || held.List == nil || !held.List.Prefix.Overlaps(config.Prefix) || held.List.Number < config.ListNumber || held.List.Verify(s.network) != nil {
+		return nil
+	}
+	for _, candidate := range held.List.Candidates {
+		contacts = append(contacts, &candidate)
+	}
+	return contacts
 }
 
 // extendReserve appends the former candidates that the list of g lacks, if that list lets g shrink.

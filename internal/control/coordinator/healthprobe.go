@@ -92,6 +92,7 @@ func (s *Supervisor) startHealthProbes() {
 			g.health.isProbing, g.health.nextProbeAt = true, s.env.Now()+s.network.Timing.Heartbeat
 			s.extendProbe(g, &healthProbe{config: g.config(), slots: s.env.Random().Perm(g.config().Size())}, sampleSizes[0])
 			s.checkEntry(g)
+			s.checkCandidates(g)
 			s.summarizeGroup(g)
 		}
 	}

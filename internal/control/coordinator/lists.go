@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
@@ -24,8 +25,6 @@ const (
 	// earlyRenewalCount is the number of replacements from one list after which it is renewed
 	// early, before ring.Config.IsListExhausted stops writes. Colluders are too few to reach it.
 	earlyRenewalCount = ring.MaxGroupSize * 3 / 8
-	// sparesPerMissingPeer is the number of candidates beyond the group size for which a short list may lack one peer.
-	sparesPerMissingPeer = 4
 )
 
 // listing is the candidate list of a group and its schedule.
@@ -33,8 +32,8 @@ type listing struct {
 	// list has no Candidates. They are in candidates, which shares the contacts of the registry.
 	list       *ring.CandidateList
 	candidates []*ring.Contact
-	// shortSample holds the peers of list if they are fewer than two full groups.
-	shortSample []*ring.Contact
+	// listUsage is replaced with each list, so that a late result of a check changes nothing.
+	*listUsage
 	// sizeAtExtension is the size that the group had when list was signed, if list names former candidates. Otherwise it is zero.
 	sizeAtExtension int
 	// firstListNumber is set for a configuration that the supervisor created. Its first list
@@ -76,7 +75,10 @@ func (s *Supervisor) checkLists() {
 	if env.IsRecent(s.refill.sampleFailedAt, s.env.Now(), failedSampleBackoff) {
 		return
 	}
-	due := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return g.isBuilding || !s.maySignList(g) || !s.isListDue(g) })
+	countPeers := sync.OnceValue(s.countPeers)
+	due := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool {
+		return !s.mayBuildList(g) || !s.isListDue(g) && !s.needsRenewal(g, countPeers)
+	})
 	slices.SortStableFunc(due, func(a, b *group) int { return cmp.Compare(a.nextListAt, b.nextListAt) })
 	for _, g := range due {
 		if s.buildCount < maxPendingBuilds && len(s.sampler.queue.waiting) < maxWaitingChallenges {
@@ -107,56 +109,41 @@ func isListUrgent(g *group) bool {
 // keeps the schedule, and two signers together end no more terms than one.
 func (s *Supervisor) postponeAfterRemoteList(g *group, next *ring.Config) {
 	if !s.isAlone() && next.ListNumber > g.config().ListNumber && (g.list == nil || next.ListNumber > g.list.Number) {
-		g.list, g.candidates, g.shortSample = nil, nil, nil
+		g.list, g.candidates, g.listUsage = nil, nil, new(listUsage)
 		g.nextListAt = s.env.Now() + env.AddJitter(s.env, s.network.Timing.ListInterval)
 	}
 }
 
-// isListDue depends only on time, the registry and proven configurations, never on a request.
+// mayBuildList reports whether the supervisor may start a build for g now.
+func (s *Supervisor) mayBuildList(g *group) bool {
+	minAge := min(s.network.Timing.Heartbeat, s.network.Timing.ListInterval) / 4
+	return !g.isBuilding && !env.IsRecent(g.builtAt, s.env.Now(), minAge) && s.maySignList(g)
+}
+
+// awaitsListUse reports whether g has a recent list that no configuration has used yet.
+func (s *Supervisor) awaitsListUse(g *group) bool {
+	isUnused := g.list != nil && g.hasCurrentOrder() && g.list.Number > g.config().ListNumber
+	return isUnused && s.env.Now()-g.builtAt < unusedListHeartbeats*s.network.Timing.Heartbeat
+}
+
+// isListDue reports whether g needs a list, whoever is in it. That depends only on time and proven configurations, never on a request.
 func (s *Supervisor) isListDue(g *group) bool {
-	timing, config, now := s.network.Timing, g.config(), s.env.Now()
-	age := now - g.builtAt
 	switch {
-	case g.builtAt != 0 && age < min(timing.Heartbeat, timing.ListInterval)/4:
+	case s.awaitsListUse(g):
 		return false
-	case g.list != nil && g.hasCurrentOrder() && g.list.Number > config.ListNumber && age < unusedListHeartbeats*timing.Heartbeat:
-		return false
-	case now >= g.nextListAt, isListUrgent(g):
+	case s.env.Now() >= g.nextListAt, isListUrgent(g):
 		return true
 	case g.list == nil:
 		return g.order != ring.ResizeNone && !s.isAlone()
-	case !g.hasCurrentOrder(), config.ListNumber > g.list.Number:
-		return true
-	case g.shortSample == nil:
-		// The group must shrink if a census after the list has found too few peers.
-		return s.registryCounts.PeerCount < int(g.list.Size) && age > s.network.Timing.Lease/censusesPerLease
 	default:
-		return s.isShortListStale(g, age)
+		return !g.hasCurrentOrder() || g.config().ListNumber > g.list.Number
 	}
-}
-
-// isShortListStale reports whether the list of a small network is too large for the peers that remain,
-// or lacks enough new peers to matter. Each list ends terms, so it costs an epoch and several copies.
-func (s *Supervisor) isShortListStale(g *group, age time.Duration) bool {
-	counts := s.countPeers()
-	if counts.PeerCount < int(g.list.Size) {
-		return true
-	}
-	isFull := int(g.list.Size) == s.network.GroupSize
-	if isFull && age <= s.network.Timing.Heartbeat {
-		return false
-	}
-	sampledCount, missingCount := len(g.shortSample), counts.EligibleCount-len(g.shortSample)
-	if !s.network.IsSharded() {
-		sampledCount, missingCount = s.registry.CompareSample(g.shortSample, s.env.Now())
-	}
-	return sparesPerMissingPeer*missingCount > max(0, sampledCount-s.network.GroupSize)
 }
 
 func (s *Supervisor) buildList(g *group) {
 	g.isBuilding = true
 	s.buildCount++
-	startedAt := s.env.Now()
+	startedAt, isDue := s.env.Now(), s.isListDue(g)
 	s.drawSample(admission.CountListSamples(s.network.GroupSize), message.SampleForList, func(drawn sample) {
 		isShort := len(drawn.contacts) < g.config().Size()
 		if probe := g.health.lastProbe; isShort && probe != nil && probe.lacksSurvivors() {
@@ -164,18 +151,26 @@ func (s *Supervisor) buildList(g *group) {
 			drawn.contacts = nil
 		}
 		if isShort && len(drawn.contacts) > 0 && g.list == nil {
-			s.fetchFormerCandidates(g, func() { s.finishList(g, drawn, startedAt) })
+			s.fetchFormerCandidates(g, func() { s.finishList(g, drawn, startedAt, isDue) })
 		} else {
-			s.finishList(g, drawn, startedAt)
+			s.finishList(g, drawn, startedAt, isDue)
 		}
 	})
 }
 
-// finishList ends the build for g, and signs a list of drawn unless that sample is unusable.
-func (s *Supervisor) finishList(g *group, drawn sample, startedAt time.Duration) {
+// finishList ends the build for g, and signs a list of drawn unless that sample is unusable. If no list isDue, it must be
+// better than the current one.
+func (s *Supervisor) finishList(g *group, drawn sample, startedAt time.Duration, isDue bool) {
 	s.buildCount--
-	g.isBuilding, g.builtAt = false, s.env.Now()
-	if s.isCollapse(drawn.drawnCount, drawn.answerCount) {
+	g.isBuilding = false
+	// A supervisor that misses most candidates while it reaches a quorum of the members is not cut off.
+	hasCollapsed := s.isCollapse(drawn.drawnCount, drawn.answerCount) && (isDue || g.silent == nil || !g.hasQuorum)
+	if !isDue && !hasCollapsed && !s.confirmsRenewal(g, len(drawn.contacts)) {
+		g.discardedAt = s.env.Now()
+		return
+	}
+	g.builtAt = s.env.Now()
+	if hasCollapsed {
 		s.noteFailedSample(drawn.drawnCount - drawn.answerCount)
 		return
 	}
@@ -213,10 +208,7 @@ func (s *Supervisor) signList(g *group, contacts []*ring.Contact) {
 	signed := g.expandList()
 	signed.Sign(s.network.ID, s.key)
 	g.list.Signature = signed.Signature
-	g.firstListNumber, g.shortSample = 0, nil
-	if len(contacts) < 2*s.network.GroupSize {
-		g.shortSample = contacts
-	}
+	g.firstListNumber, g.listUsage = 0, &listUsage{sample: g.candidates[:len(contacts)]}
 	s.counters.Lists++
 }
 

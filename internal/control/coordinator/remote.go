@@ -206,11 +206,6 @@ func (s *Supervisor) checkAssignments() {
 		if index == 0 || !ring.HaveSameSigners(s.groups[index-1].prefix(), g.prefix()) {
 			current = s.assignRange(g.prefix(), canSign)
 		}
-		isTakeover := current.signer == s.key.ID() && g.signer != current.signer && !s.isAlone()
-		if isTakeover && g.list == nil && s.registryCounts.PeerCount < 2*s.network.GroupSize {
-			// A small network gets a list when peers join, and the supervisor does not know whom the last one names.
-			g.nextListAt = 0
-		}
 		g.assignment = current
 	}
 }

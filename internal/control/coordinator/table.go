@@ -114,7 +114,7 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 		s.postponeAfterRemoteList(g, config)
 	} else {
 		overlapping, start := s.groups.findOverlapping(config.Prefix)
-		g, displaced = &group{createdAt: s.env.Now()}, slices.Clone(overlapping)
+		g, displaced = &group{createdAt: s.env.Now(), listing: listing{listUsage: new(listUsage)}}, slices.Clone(overlapping)
 		g.assignment = s.assignRange(config.Prefix, s.canSign())
 		s.groups = slices.Replace(s.groups, start, start+len(displaced), g)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/ring"
 )
 
@@ -114,17 +115,9 @@ func (a *address) computePopulationShare() float64 {
 	return min(1, maxBlockAddresses/float64(a.block.addressCount))
 }
 
-// CompareSample returns the number of responsive peers in sample, and of those past probation that
-// are missing from it. It takes time linear in the size of the registry.
-func (r *Registry) CompareSample(sample []*ring.Contact, now time.Duration) (sampledCount, missingCount int) {
-	for _, entry := range r.entries {
-		switch {
-		case !entry.IsLive(now) || entry.isSilent:
-		case slices.ContainsFunc(sample, func(sampled *ring.Contact) bool { return sampled.ID == entry.Contact.ID }):
-			sampledCount++
-		case entry.isEligible(now):
-			missingCount++
-		}
-	}
-	return sampledCount, missingCount
+// GetStanding reports whether id counts in PeerCounts.PeerCount, and whether it counts in PeerCounts.EligibleCount.
+func (r *Registry) GetStanding(id identity.ID, now time.Duration) (isResponsive, isEligible bool) {
+	entry := r.entriesByID[id]
+	isResponsive = entry != nil && entry.IsLive(now) && !entry.isSilent
+	return isResponsive, isResponsive && entry.isEligible(now)
 }

@@ -129,7 +129,7 @@ func (c *Config) Majority() int { return c.Size()/2 + 1 }
 func (c *Config) StrictMajority() int { return max(c.Majority(), c.Size()*5/8) }
 
 // IsListExhausted reports whether half a full group was replaced from one candidate list. Such
-// a group has drifted towards colluders, so it refuses writes and does not arbitrate.
+// a group has drifted towards colluders, so it refuses writes and does not arbitrate until it has a newer list.
 func (c *Config) IsListExhausted() bool { return int(c.ReplacementCount) > MaxGroupSize/2 }
 
 // FindProposer returns the slot that proposes the successor in an agreement round. The first

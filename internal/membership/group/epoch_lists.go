@@ -9,6 +9,12 @@ import (
 // findList returns the newest candidate list that the member may use, or nil.
 func (m *membership) findList() *ring.CandidateList { return m.manager.lists.Find(m.config) }
 
+// awaitsList reports whether the configuration has exhausted its list, and the member holds no newer one. A newer one
+// suffices, because the epoch that uses it may have to wait minutes for copies, and changes only a few members.
+func (m *membership) awaitsList() bool {
+	return m.config.IsListExhausted() && m.findList().GetNumber() <= m.config.ListNumber
+}
+
 func (g *Manager) acceptList(list *ring.CandidateList) {
 	if g.lists.Accept(list, g.listConfigs()) {
 		g.scheduleTicks()

@@ -170,6 +170,7 @@ func (m *membership) runPeriodicChecks() {
 	m.checkForNewerConfiguration()
 	m.announceOldSignature()
 	if !m.isActive() {
+		m.requestListForRecovery()
 		m.prepareEarlyOrder()
 		return
 	}

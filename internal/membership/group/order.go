@@ -48,5 +48,5 @@ func (g *Manager) handleOrderRequest(request *rpc.Request, orderRequest *message
 // allowsOrder reports whether the member may vote for the result of deriveOrder.
 func (m *membership) allowsOrder(isStrict bool) bool {
 	// If the arbiter has regained its own quorum, the stalled group has probably regained one too.
-	return m.arbiter.AllowsOrder(isStrict, m.areSuspectsReturning())
+	return m.arbiter.AllowsOrder(isStrict, m.areSuspectsReturning() || m.awaitsList())
 }

@@ -37,6 +37,14 @@ func (m *membership) contactSupervisor() {
 	}
 }
 
+// requestListForRecovery asks the supervisor for a list if a recovery that is not yet active has exhausted the last one.
+// Each member asks, because they exchange no reports before the activation.
+func (m *membership) requestListForRecovery() {
+	if m.config.Origin == ring.OriginRecovery && m.awaitsList() && m.tryStartInterval(&m.announcedAt, m.timing.Tick*3/4) {
+		m.announce()
+	}
+}
+
 // offerRoute spreads the configuration if it keeps few reachable members of a predecessor. Other peers refresh
 // a route by asking those, and once all have left, only the supervisor could name the successor. Several
 // steps without the supervisor can have that effect together, on a peer that has missed them.

@@ -13,7 +13,7 @@ func (m *membership) getVotePermission() lifecycle.Permission {
 	return m.state.GetVotePermission(lifecycle.Conditions{
 		AllowsPartialVotes: m.allowsPartialVotes(),
 		IsLoading:          m.config.IsLoading(),
-		IsListExhausted:    m.config.IsListExhausted(),
+		IsListExhausted:    m.awaitsList(),
 		IsFenced:           m.leases.IsFenced(m.config.Prefix),
 		AwaitsQuorum:       m.pausedAt != 0,
 		IsContinuing:       m.isContinuing(),

@@ -183,15 +183,15 @@ func (a *Arbiter) evaluateSample(sample *connectivitySample) {
 	}
 }
 
-// AllowsOrder reports whether the member may vote for an order. Only a strict one is safe in a partition. After one of
-// its own, which wasPartitioned reports, the member waits for a permit.
-func (a *Arbiter) AllowsOrder(isStrict, wasPartitioned bool) bool {
+// AllowsOrder reports whether the member may vote for an order. Only a strict one is safe in a partition. A member
+// needsPermit after one of its own, and while its group has no candidate list that it may use.
+func (a *Arbiter) AllowsOrder(isStrict, needsPermit bool) bool {
 	switch {
 	case !a.HasPendingRequest():
 		return false
 	case a.request.Permit != nil:
 		return !isStrict
-	case wasPartitioned || a.options.Config.IsListExhausted():
+	case needsPermit:
 		return false
 	case isStrict:
 		return a.request.Reports.Signers.Count() >= a.request.Stalled.Config().StrictMajority() && !a.isConnected
