@@ -49,18 +49,19 @@ func (s *sampler) handleTokenRequest(request *rpc.Request, _ *message.ChallengeT
 	request.Reply(reply)
 }
 
+// pingEntry sends only to the published address, so a reply shows that the peer receives there, whatever the reply says.
+// A peer that may be reachable only on another path gets the token challenge next.
 func (s *sampler) pingEntry(entry *admission.Entry, onDone func(error)) {
-	contact := *entry.Contact
-	rpc.Call(s.transport, contact, &message.Ping{}, rpc.CallOptions{Timeout: challengeTimeout}, func(pong *message.Pong, err error) {
-		if err == nil && !pong.Observed.IsValid() {
-			// A relay has delivered the ping.
+	contact, options := *entry.Contact, rpc.CallOptions{Timeout: challengeTimeout, IsAddressFixed: true}
+	hasOtherPath := len(contact.Relays) > 0 || contact.Address != entry.Source
+	if hasOtherPath {
+		options.Timeout = challengeTimeout / 3
+	}
+	s.transport.Call(contact, &message.Ping{}, options, func(_ message.Message, err error) {
+		if hasOtherPath && errors.Is(err, rpc.ErrTimeout) {
 			s.challengeEntry(entry, onDone)
-			return
+		} else {
+			onDone(err)
 		}
-		// The transport follows a peer that has moved, so the reply may come from elsewhere.
-		if current := s.transport.GetLink(contact.ID).Address; err == nil && current.IsValid() && !admission.IsSameAddress(current.Addr(), contact.Address.Addr()) {
-			err = errOtherAddress
-		}
-		onDone(err)
 	})
 }

@@ -99,6 +99,8 @@ type Supervisor struct {
 	refill refill
 	// formerCandidates are the peers of recent samples, the latest first.
 	formerCandidates []*ring.Contact
+	// formerSources holds their addresses, or zeros.
+	formerSources []admission.Source
 
 	ordering
 	groups table

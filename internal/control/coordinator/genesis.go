@@ -57,11 +57,11 @@ func (s *Supervisor) checkGenesis() {
 	}
 	s.registry.EndProbation()
 	s.genesis.isDrawing = true
-	samples := make([][]*ring.Contact, 1<<s.network.GenesisDepth)
+	samples := make([]sample, 1<<s.network.GenesisDepth)
 	pendingCount := len(samples)
 	for index := range samples {
 		s.drawSample(s.network.GroupSize, message.SampleForGenesis, func(drawn sample) {
-			samples[index] = drawn.contacts
+			samples[index] = drawn
 			pendingCount--
 			if pendingCount == 0 {
 				s.genesis.isDrawing, s.genesis.dueAt = false, 0
@@ -71,16 +71,17 @@ func (s *Supervisor) checkGenesis() {
 	}
 }
 
-// createRing creates one group from each sample, unless one is too small or a ring has appeared.
-func (s *Supervisor) createRing(samples [][]*ring.Contact) {
-	for _, contacts := range samples {
-		if !s.genesis.isAllowed || len(contacts) < max(1, min(s.network.GroupSize, s.network.GenesisPeers)) {
+// createRing creates one group from each sample, unless too few peers have answered or a ring has appeared. Peers on few
+// public addresses form a smaller group.
+func (s *Supervisor) createRing(samples []sample) {
+	for _, drawn := range samples {
+		if !s.genesis.isAllowed || drawn.peerCount < max(1, min(s.network.GroupSize, s.network.GenesisPeers)) {
 			return
 		}
 	}
 	var configs []*ring.Config
-	for index, contacts := range samples {
-		config := s.draftConfig(keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth), contacts)
+	for index, drawn := range samples {
+		config := s.draftConfig(keyspace.Prefix{}.Extend(uint64(index), s.network.GenesisDepth), drawn.contacts)
 		config.Origin, config.Epoch = ring.OriginGenesis, 1
 		configs = append(configs, config)
 		s.writeState(groupStatePrefix+config.Prefix.String(), config)

@@ -57,6 +57,7 @@ func (s *Supervisor) learnConfig(config *ring.Config) {
 	if config.Origin == ring.OriginSplit && s.groups.isNew(config.OtherHalf().Ref) && !s.network.Resets.IsReplaced(config.OtherHalf().Ref) {
 		sibling, _ := s.adopt(config.OtherHalf())
 		sibling.inheritLoad(displaced)
+		sibling.memberSources = g.memberSources
 	}
 	g.inheritLoad(displaced)
 	if config.Origin == ring.OriginReset {

@@ -144,7 +144,7 @@ func (s *Supervisor) buildList(g *group) {
 	g.isBuilding = true
 	s.buildCount++
 	startedAt, isDue := s.env.Now(), s.isListDue(g)
-	s.drawSample(admission.CountListSamples(s.network.GroupSize), message.SampleForList, func(drawn sample) {
+	s.drawForGroup(g, admission.CountListSamples(s.network.GroupSize), message.SampleForList, func(drawn sample) {
 		isShort := len(drawn.contacts) < g.config().Size()
 		if probe := g.health.lastProbe; isShort && probe != nil && probe.lacksSurvivors() {
 			// The group is lost or cut off. Lists would only rotate a large ring onto the few peers that the supervisor reaches.
@@ -177,9 +177,9 @@ func (s *Supervisor) finishList(g *group, drawn sample, startedAt time.Duration,
 	if len(drawn.contacts) == 0 || !s.maySignList(g) || s.groups.find(g.prefix()) != g {
 		return
 	}
-	s.recordSample(g, drawn.contacts)
+	s.recordSample(g, drawn)
 	s.scheduleNextList(g, startedAt)
-	s.signList(g, drawn.contacts)
+	s.signList(g, drawn)
 	s.deliverList(g)
 }
 
@@ -193,14 +193,15 @@ func (s *Supervisor) scheduleNextList(g *group, startedAt time.Duration) {
 	}
 }
 
-func (s *Supervisor) signList(g *group, contacts []*ring.Contact) {
-	size := min(s.network.GroupSize, len(contacts))
+func (s *Supervisor) signList(g *group, drawn sample) {
+	size := min(s.network.GroupSize, len(drawn.contacts))
 	number := g.firstListNumber
 	if number == 0 || number != g.config().ListNumber || !s.isOwnListNumber(number) {
 		number = s.allocateListNumber()
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order}
-	g.candidates = admission.ArrangeCandidates(contacts, size)
+	g.candidates = admission.ArrangeCandidates(drawn.contacts, size)
+	g.listUsage = &listUsage{sample: g.candidates[:len(drawn.contacts)], sources: drawn.sources}
 	s.extendReserve(g)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare
@@ -208,7 +209,7 @@ func (s *Supervisor) signList(g *group, contacts []*ring.Contact) {
 	signed := g.expandList()
 	signed.Sign(s.network.ID, s.key)
 	g.list.Signature = signed.Signature
-	g.firstListNumber, g.listUsage = 0, &listUsage{sample: g.candidates[:len(contacts)]}
+	g.firstListNumber = 0
 	s.counters.Lists++
 }
 

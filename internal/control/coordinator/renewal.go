@@ -27,6 +27,8 @@ const (
 type listUsage struct {
 	// sample holds the distinct peers of the list, in random order. It is nil while the list is unknown.
 	sample []*ring.Contact
+	// sources holds the address of each. It is nil in a closed network, and for the list of another supervisor.
+	sources []admission.Source
 	// silent holds those that have not answered the latest check. It is nil unless that check has probed all of them.
 	silent map[identity.ID]bool
 	// hasQuorum is set if a quorum of the members has answered that check.

@@ -79,7 +79,7 @@ func TestListStaysValidWhenItsCandidatesChangeTheirContacts(t *testing.T) {
 	_, s := startLargeRing(t, 1)
 	s.registry.EndProbation()
 	entries := []*admission.Entry{s.registry.Find(identity.ID{0}), s.registry.Find(identity.ID{1})}
-	s.signList(s.groups[0], []*ring.Contact{entries[0].Contact, entries[1].Contact})
+	s.signList(s.groups[0], sample{contacts: []*ring.Contact{entries[0].Contact, entries[1].Contact}})
 	for index, contact := range []ring.Contact{*entries[0].Contact, {ID: entries[1].Contact.ID, Address: entries[1].Source}} {
 		_, err := s.registry.Register(contact, entries[index].Source, s.env.Now())
 		require.NoError(t, err)

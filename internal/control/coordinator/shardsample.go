@@ -19,6 +19,10 @@ const (
 	surplusDivisor = 16
 	// sampleTimeout covers the queue of a supplier's challenges, and their timeout.
 	sampleTimeout = 12 * time.Second
+	// sparePeersPerAddress are challenged beyond an address's equal share of the slots, because some may have left.
+	sparePeersPerAddress = 3
+	// minDrawnWeightShare ends a sample that cannot be full. The last addresses would take many further rounds.
+	minDrawnWeightShare = 0.9
 	// maxPendingSamples limits the requests of other supervisors that wait for challenges.
 	maxPendingSamples = 4096
 )
@@ -27,7 +31,12 @@ const (
 type sample struct {
 	// contacts answered their challenge. They are in the order drawn, whatever their latency.
 	contacts []*ring.Contact
-	// drawnCount and answerCount include the surplus.
+	// sources holds their addresses. It is nil in a closed network.
+	sources []admission.Source
+	// peerCount is the number of peers that have answered, before any limit on addresses.
+	peerCount int
+	// drawnCount and answerCount include the surplus. In a public network they are weights, so that the
+	// silent identities of one address count once.
 	drawnCount, answerCount int
 }
 
@@ -36,35 +45,57 @@ func (s sample) hasFailed(roundSize int) bool {
 	return roundSize > 2*ring.MaxGroupSize && 2*s.answerCount < s.drawnCount
 }
 
-// drawSample calls onDone, never before it returns, with count distinct peers of all shards that have answered a challenge.
-// They are fewer if no more answer or most of a large round do not, and none if a supplier fails.
+// drawSample is drawForGroup for a new group.
 func (s *Supervisor) drawSample(count int, purpose message.SamplePurpose, onDone func(sample)) {
+	s.drawForGroup(nil, count, purpose, onDone)
+}
+
+// drawForGroup calls onDone, never before it returns, with count distinct peers of all shards that have answered a challenge.
+// They are fewer if no more answer or fit the quota of g, or most of a large round do not answer, and none if a supplier fails.
+func (s *Supervisor) drawForGroup(g *group, count int, purpose message.SamplePurpose, onDone func(sample)) {
 	s.refreshLocalCounts()
 	plan := s.planSupply(purpose)
 	if !plan.isSufficient {
 		s.env.After(0, func() { onDone(sample{}) })
 		return
 	}
-	(&shardDraw{Supervisor: s, plan: plan, count: count, purpose: purpose, onDone: onDone}).startRound()
+	draw := &shardDraw{Supervisor: s, group: g, plan: plan, count: count, purpose: purpose, onDone: onDone}
+	if s.network.IsPublic() {
+		draw.maxPeersPerAddress = s.countRequiredSlots(g)
+		if g != nil {
+			draw.maxPeersPerAddress = int(math.Ceil(float64(draw.maxPeersPerAddress)/max(1, plan.counts.Weight))) + sparePeersPerAddress
+		}
+	}
+	draw.startRound()
 }
 
 // shardDraw is a sample from one or more registries. Arrivals have no memory, so each round continues the race of the last.
 type shardDraw struct {
 	*Supervisor
-	plan       supply
-	count      int
-	purpose    message.SamplePurpose
-	onDone     func(sample)
-	roundCount int
-	result     sample
+	group   *group
+	plan    supply
+	count   int
+	purpose message.SamplePurpose
+	// maxPeersPerAddress is that of each request.
+	maxPeersPerAddress int
+	onDone             func(sample)
+	roundCount         int
+	// drawn holds the distinct peers that have answered, and drawnWeight the number of their addresses.
+	drawn       []admission.Candidate
+	drawnWeight int
+	result      sample
 }
 
 func (d *shardDraw) startRound() {
 	d.roundCount++
 	horizon := math.Inf(1)
-	if d.plan.counts.LeaseCount > 2*d.count {
+	availableCount := d.plan.counts.LeaseCount
+	if d.maxPeersPerAddress > 0 {
+		availableCount = int(d.plan.counts.Weight)
+	}
+	if availableCount > 2*d.count {
 		// The later rounds make up for the peers that arrive again, or do not answer.
-		missingCount := d.count - len(d.result.contacts) + d.count/surplusDivisor
+		missingCount := d.count - d.drawnWeight + d.count/surplusDivisor
 		horizon = float64(missingCount<<max(0, d.roundCount-2)) / d.plan.counts.Weight
 	}
 	var replies []*message.SampleReply
@@ -79,7 +110,10 @@ func (d *shardDraw) startRound() {
 	for index, shards := range d.plan.shards {
 		if len(shards) > 0 {
 			pendingCount++
-			request := &message.SampleRequest{ID: d.env.Random().Uint64(), Layout: d.plan.layout, Purpose: d.purpose, Shards: shards, Horizon: horizon}
+			request := &message.SampleRequest{
+				ID: d.env.Random().Uint64(), Layout: d.plan.layout, Purpose: d.purpose, Shards: shards, Horizon: horizon,
+				MaxPeersPerAddress: uint16(d.maxPeersPerAddress),
+			}
 			d.requestSample(d.network.GetSupervisor(index), request, finishOne)
 		}
 	}
@@ -99,8 +133,15 @@ func (s *Supervisor) requestSample(supplier ring.Contact, request *message.Sampl
 	})
 }
 
+// timedCandidate is a peer with its time in the race.
+type timedCandidate struct {
+	admission.Candidate
+	time float64
+}
+
 func (d *shardDraw) finishRound(replies []*message.SampleReply) {
-	var peers []message.SampledPeer
+	var peers []timedCandidate
+	var sources []admission.Source
 	horizon, drawnCount := math.Inf(1), 0
 	for _, reply := range replies {
 		if reply.IsRefused {
@@ -108,25 +149,51 @@ func (d *shardDraw) finishRound(replies []*message.SampleReply) {
 			d.onDone(sample{})
 			return
 		}
-		peers, horizon, drawnCount = append(peers, reply.Peers...), min(horizon, reply.Horizon), drawnCount+int(reply.DrawnCount)
-	}
-	d.result.drawnCount, d.result.answerCount = d.result.drawnCount+drawnCount, d.result.answerCount+len(peers)
-	slices.SortFunc(peers, func(a, b message.SampledPeer) int { return cmp.Compare(a.Time, b.Time) })
-	isDrawn := map[identity.ID]bool{}
-	for _, contact := range d.result.contacts {
-		isDrawn[contact.ID] = true
-	}
-	for _, peer := range peers {
-		if peer.Time < horizon && !isDrawn[peer.Contact.ID] && len(d.result.contacts) < d.count {
-			isDrawn[peer.Contact.ID], d.result.contacts = true, append(d.result.contacts, peer.Contact)
+		for index, peer := range reply.Peers {
+			candidate := admission.Candidate{Contact: peer.Contact}
+			if index < len(reply.Sources) {
+				candidate.Source = reply.Sources[index]
+			}
+			peers, sources = append(peers, timedCandidate{candidate, peer.Time}), append(sources, candidate.Source)
 		}
+		horizon, drawnCount = min(horizon, reply.Horizon), drawnCount+int(reply.DrawnCount)
 	}
-	isOver := len(d.result.contacts) == d.count || math.IsInf(horizon, 1) || d.roundCount == maxSampleRounds || d.result.hasFailed(drawnCount)
-	if isOver {
-		d.onDone(d.result)
+	d.result.drawnCount, d.result.answerCount = d.result.drawnCount+drawnCount, d.result.answerCount+admission.CountWeight(sources)
+	d.addPeers(peers, horizon)
+	isComplete := d.drawnWeight >= d.count || d.maxPeersPerAddress > 0 && float64(d.drawnWeight) >= minDrawnWeightShare*d.plan.counts.Weight
+	if isComplete || math.IsInf(horizon, 1) || d.roundCount == maxSampleRounds || d.result.hasFailed(drawnCount) {
+		d.finishDraw()
 	} else {
 		d.startRound()
 	}
+}
+
+// addPeers appends the new ones of peers that arrive before horizon, in their order.
+func (d *shardDraw) addPeers(peers []timedCandidate, horizon float64) {
+	slices.SortFunc(peers, func(a, b timedCandidate) int { return cmp.Compare(a.time, b.time) })
+	isDrawn := map[identity.ID]bool{}
+	for _, candidate := range d.drawn {
+		isDrawn[candidate.Contact.ID] = true
+	}
+	for _, peer := range peers {
+		if peer.time < horizon && !isDrawn[peer.Contact.ID] {
+			isDrawn[peer.Contact.ID], d.drawn = true, append(d.drawn, peer.Candidate)
+		}
+	}
+	d.drawnWeight = admission.CountWeight(admission.ListSources(d.drawn))
+}
+
+func (d *shardDraw) finishDraw() {
+	d.result.peerCount = len(d.drawn)
+	if d.maxPeersPerAddress == 0 {
+		d.result.contacts = admission.ListContacts(d.drawn[:min(len(d.drawn), d.count)])
+		d.onDone(d.result)
+		return
+	}
+	d.applyQuota(d.group, d.drawn, d.count, func(selected []admission.Candidate) {
+		d.result.contacts, d.result.sources = admission.ListContacts(selected), admission.ListSources(selected)
+		d.onDone(d.result)
+	})
 }
 
 func (s *Supervisor) handleSampleRequest(request *rpc.Request, m *message.SampleRequest) {
@@ -148,6 +215,10 @@ func (s *Supervisor) supplySample(request *message.SampleRequest, onDone func(*m
 	}
 	reply := &message.SampleReply{Horizon: request.Horizon}
 	arrivals := s.registry.DrawArrivals(request.Shards, request.Horizon, s.env.Random(), s.env.Now())
+	isLimited := request.MaxPeersPerAddress > 0
+	if isLimited {
+		arrivals = admission.LimitArrivals(arrivals, int(request.MaxPeersPerAddress))
+	}
 	if len(arrivals) > ring.MaxCandidates {
 		arrivals, reply.Horizon = arrivals[:ring.MaxCandidates], arrivals[ring.MaxCandidates].Time
 	}
@@ -156,12 +227,25 @@ func (s *Supervisor) supplySample(request *message.SampleRequest, onDone func(*m
 		entries[index], times[arrival.Entry] = arrival.Entry, arrival.Time
 	}
 	reply.DrawnCount = uint16(len(entries))
+	if isLimited {
+		reply.DrawnCount = uint16(admission.CountWeight(listSources(entries)))
+	}
 	s.sampler.challengeAll(entries, request.Purpose, func(answered []*admission.Entry) {
 		for _, entry := range answered {
 			reply.Peers = append(reply.Peers, message.SampledPeer{Contact: entry.Contact, Time: times[entry]})
 		}
+		if isLimited {
+			reply.Sources = listSources(answered)
+		}
 		onDone(reply)
 	})
+}
+
+func listSources(entries []*admission.Entry) (sources []admission.Source) {
+	for _, entry := range entries {
+		sources = append(sources, entry.GetSource())
+	}
+	return sources
 }
 
 // prepareSample reports whether the local registry is complete enough for purpose.

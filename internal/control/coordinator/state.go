@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 
 	"pollen.example/pollen/internal/format/ring"
@@ -125,7 +126,9 @@ func (s *Supervisor) restore() error {
 	if err := s.readState(listNumberStateName, wire.Func(s.codeListNumber)); err != nil {
 		return err
 	}
-	if err := s.readState(formerCandidatesStateName, wire.Func(s.codeFormerCandidates)); err != nil {
+	if err := errors.Join(
+		s.readState(formerCandidatesStateName, wire.Func(s.codeFormerCandidates)), s.readState(formerSourcesStateName, wire.Func(s.codeFormerSources)),
+	); err != nil {
 		return err
 	}
 	for _, name := range names {

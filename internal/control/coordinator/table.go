@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"pollen.example/pollen/internal/format/admission"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
@@ -29,6 +30,8 @@ type group struct {
 	registeredCount *int
 	medianUsage     *usage
 	health          healthState
+	// memberSources holds the address from which each member was sampled. It is nil in a closed network.
+	memberSources map[identity.ID]admission.Source
 
 	// sharedProof is the latest proof that went to the other supervisors, or came from one.
 	sharedProof *ring.Proof
@@ -108,6 +111,8 @@ func (t table) countPeerSlots() map[identity.ID]int {
 // and the groups with other prefixes that it displaces.
 func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 	config := proof.Base
+	origins, _ := s.groups.findOverlapping(config.Prefix)
+	memberSources := s.findMemberSources(config, origins)
 	g = s.groups.find(config.Prefix)
 	if g != nil {
 		g.forgetReplacedMembers(config)
@@ -119,6 +124,7 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 		s.groups = slices.Replace(s.groups, start, start+len(displaced), g)
 	}
 	g.proof, g.ref, g.learnedAt, g.isRestored = proof, config.Ref, s.env.Now(), false
+	g.memberSources = memberSources
 	s.lastListNumber = max(s.lastListNumber, config.ListNumber)
 	return g, displaced
 }

@@ -47,6 +47,34 @@ func IsSameAddress(a, b netip.Addr) bool {
 // quarter of the size of a netip.Prefix, and much faster as a map key.
 type prefixKey uint64
 
+// Source identifies an address that has one sampling weight, or a subnet.
+type Source prefixKey
+
+// GetSource returns the address of e. A subnet over its cap has only MaxSubnetWeight sources, which its addresses share.
+// Otherwise it would keep its full weight in a sample that has used up many other addresses.
+func (e *Entry) GetSource() Source {
+	prefix := e.address.prefix
+	if subnet := e.address.subnet; subnet != nil && subnet.addressCount > MaxSubnetWeight {
+		// Both families have 8 bits between the subnet and the address.
+		prefix &^= prefixKey(1<<8-MaxSubnetWeight) << (64 - prefix&math.MaxUint8)
+	}
+	return Source(prefix)
+}
+
+// getSubnet returns the capped subnet of the address s, or zero if s is local or zero.
+func (s Source) getSubnet() Source {
+	var octets [16]byte
+	binary.BigEndian.PutUint64(octets[:], uint64(s)&^math.MaxUint8)
+	ip := netip.AddrFrom16(octets)
+	if s&math.MaxUint8 == 32 {
+		ip = netip.AddrFrom4([4]byte(octets[:4]))
+	}
+	if ip.IsUnspecified() || isLocal(ip) {
+		return 0
+	}
+	return Source(getSubnetPrefix(ip))
+}
+
 func getAddressPrefix(ip netip.Addr) prefixKey { return truncateAddress(ip, 32, 56) }
 func getSubnetPrefix(ip netip.Addr) prefixKey  { return truncateAddress(ip, 24, 48) }
 func getBlockPrefix(ip netip.Addr) prefixKey   { return truncateAddress(ip, 16, 32) }

@@ -5,7 +5,8 @@
 // A sample picks an address by weight, and then one of its entries. An abandoned entry keeps its part
 // of the weight until its lease ends, so rejoining never adds weight. A full registry evicts an entry
 // instead of refusing one, so a host cannot exclude its neighbours. Loopback and private addresses
-// have no caps, which lets a test network run on one address. docs/membership.md gives the reasons.
+// have no caps in the registry. Only a public network applies a Quota to its lists, so a closed one can run on one address.
+// docs/membership.md gives the reasons.
 package admission
 
 import (

@@ -77,3 +77,12 @@ func (r *Registry) DrawArrivals(shards []ring.Shard, horizon float64, random *ra
 	slices.SortFunc(arrivals, func(a, b Arrival) int { return cmp.Compare(a.Time, b.Time) })
 	return arrivals
 }
+
+// LimitArrivals keeps the first maxCount arrivals of each address.
+func LimitArrivals(arrivals []Arrival, maxCount int) []Arrival {
+	counts := map[Source]int{}
+	return slices.DeleteFunc(arrivals, func(arrival Arrival) bool {
+		counts[arrival.GetSource()]++
+		return counts[arrival.GetSource()] > maxCount
+	})
+}

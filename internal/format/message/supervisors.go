@@ -65,6 +65,8 @@ type SampleRequest struct {
 	Purpose SamplePurpose
 	Shards  []ring.Shard
 	Horizon float64
+	// MaxPeersPerAddress is zero in a closed network. Otherwise the reply has Sources, and counts addresses in DrawnCount.
+	MaxPeersPerAddress uint16
 }
 
 // Code implements wire.Value.
@@ -74,6 +76,9 @@ func (m *SampleRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Purpose)
 	wire.SliceFunc(c, &m.Shards, maxShards, wire.Uint[ring.Shard])
 	codeArrivalTime(c, &m.Horizon)
+	if c.HasMore() {
+		wire.Uint(c, &m.MaxPeersPerAddress)
+	}
 }
 
 // SampledPeer is one entry of a SampleReply.
@@ -96,6 +101,8 @@ type SampleReply struct {
 	Peers      []SampledPeer
 	Horizon    float64
 	DrawnCount uint16
+	// Sources is empty, or holds the registered address of each of Peers.
+	Sources []admission.Source
 }
 
 // Code implements wire.Value.
@@ -104,6 +111,9 @@ func (m *SampleReply) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Peers, ring.MaxCandidates)
 	codeArrivalTime(c, &m.Horizon)
 	wire.Uint(c, &m.DrawnCount)
+	if c.HasMore() {
+		wire.SliceFunc(c, &m.Sources, ring.MaxCandidates, wire.Uint[admission.Source])
+	}
 }
 
 func codeArrivalTime(c *wire.Codec, time *float64) {

@@ -13,8 +13,8 @@ func IsPublicAddress(address netip.Addr) bool {
 	return address.IsGlobalUnicast() && !address.IsPrivate() && !sharedAddressSpace.Contains(address)
 }
 
-// isPublic reports whether anyone may be able to join. That includes a supervisor whose name has not resolved.
-func (n *Network) isPublic() bool {
+// IsPublic reports whether anyone may be able to join. That includes a supervisor whose name has not resolved.
+func (n *Network) IsPublic() bool {
 	hasPublicAddress := func(contact Contact) bool { return IsPublicAddress(contact.Address.Addr()) }
 	mayBePublic := func(contact Contact) bool { return !contact.IsReachable() || hasPublicAddress(contact) }
 	return slices.ContainsFunc(n.ListSupervisors(), mayBePublic) || slices.ContainsFunc(n.Bootstrap, hasPublicAddress)
@@ -24,7 +24,7 @@ func (n *Network) isPublic() bool {
 // other peers, and a smaller group tolerates fewer colluders. So a public network prefers an outage to a smaller group.
 func (n *Network) GetMinSuccessorSize(current *Config) int {
 	minSize := n.MinGroupSize
-	if minSize == 0 && n.isPublic() {
+	if minSize == 0 && n.IsPublic() {
 		minSize = n.GroupSize
 	}
 	if current.Size() < minSize {

@@ -1,0 +1,79 @@
+package coordinator
+
+import (
+	"slices"
+
+	"pollen.example/pollen/internal/format/admission"
+	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
+)
+
+// A member counts against the address from which it was sampled for as long as it holds its slot. The registry cannot
+// tell that address, because the member may have moved or ended its registration.
+
+// findSource returns the address for which one of origins has listed id, or else its registered one, or zero.
+func (s *Supervisor) findSource(id identity.ID, origins table) admission.Source {
+	for _, origin := range origins {
+		if source := origin.memberSources[id]; source != 0 {
+			return source
+		}
+		if index := slices.IndexFunc(origin.sample, func(listed *ring.Contact) bool { return listed.ID == id }); index >= 0 && origin.sources != nil {
+			return origin.sources[index]
+		}
+	}
+	if entry := s.registry.Find(id); entry != nil {
+		return entry.GetSource()
+	}
+	return 0
+}
+
+// findMemberSources returns the addresses of the members of config, which follows the configurations of origins. It
+// returns nil in a closed network.
+func (s *Supervisor) findMemberSources(config *ring.Config, origins table) map[identity.ID]admission.Source {
+	if !s.network.IsPublic() {
+		return nil
+	}
+	sources := make(map[identity.ID]admission.Source, config.Size())
+	for _, member := range config.Members {
+		sources[member.ID] = s.findSource(member.ID, origins)
+	}
+	return sources
+}
+
+// newQuota returns the quota for a list of g, or for a new group if g is nil.
+func (s *Supervisor) newQuota(g *group) *admission.Quota {
+	if g == nil {
+		return admission.NewQuota(nil)
+	}
+	g.memberSources = s.findMemberSources(g.config(), table{g})
+	var members []admission.Candidate
+	for slot, member := range g.config().Members {
+		members = append(members, admission.Candidate{Contact: new(s.findContact(g.config(), slot)), Source: g.memberSources[member.ID]})
+	}
+	return admission.NewQuota(members)
+}
+
+// countRequiredSlots returns the size of g. For a new group, g is nil, and the size is the largest that the ring has or starts with.
+func (s *Supervisor) countRequiredSlots(g *group) int {
+	if g != nil {
+		return g.config().Size()
+	}
+	slotCount := s.network.GenesisPeers
+	for _, known := range s.listKnownConfigs(keyspace.Prefix{}) {
+		slotCount = max(slotCount, known.Size())
+	}
+	return min(slotCount, s.network.GroupSize)
+}
+
+// applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, to onDone.
+func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func([]admission.Candidate)) {
+	hidden := s.newQuota(g).ListHiddenMembers(drawn)
+	s.findSilentPeers(admission.ListContacts(hidden), func(silent map[identity.ID]bool) {
+		// The group may have changed meanwhile.
+		running := slices.DeleteFunc(hidden, func(member admission.Candidate) bool {
+			return silent[member.Contact.ID] || g.config().FindSlot(member.Contact.ID) < 0
+		})
+		onDone(s.newQuota(g).Select(drawn, running, s.countRequiredSlots(g), maxCount))
+	})
+}
