@@ -13,7 +13,7 @@ const (
 	// maxDepletedLists bounds the wait for a depleted registry, in list intervals: 12 hours.
 	maxDepletedLists = 48
 	// depletedSlotsPerPeer is the load beyond which the registry cannot be the ring's population.
-	// Colluders alone, at 5%, would hold about 20 slots each.
+	// Colluders alone, at 5%, would hold about 20 slots each. It applies only while most members cannot be probed.
 	depletedSlotsPerPeer = 10
 	// Failed samples may exclude one in excludedShareDivisor peers before the registry counts as partial.
 	excludedShareDivisor = 16
@@ -72,7 +72,7 @@ func (s *Supervisor) checkRefill(previous admission.RegistryCounts) {
 	if s.isCollapse(previous.Population, s.registryCounts.Population) {
 		s.startRefill("most leases ended")
 	}
-	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.registryCounts.Population
+	isDepleted := len(s.groups) > 1 && s.groups.countSlots() > depletedSlotsPerPeer*s.registryCounts.Population && !s.reachesMostGroups()
 	if s.network.IsSharded() && s.localCounts.Weight == 0 && s.registryCounts.PeerCount > 0 {
 		// The shards of this supervisor may be empty.
 		s.refill.noteRegistration(s.contactedAt)

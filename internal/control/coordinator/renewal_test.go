@@ -107,3 +107,14 @@ func TestSupervisorThatReachesNoMajorityOfTheMembersRenewsNoList(t *testing.T) {
 	c.RunFor(2 * time.Minute)
 	require.Equal(t, listCount, c.Supervisor.Status().Counters.Lists)
 }
+
+func TestRestartedSupervisorSignsListsForARingWithManySlotsForEachPeer(t *testing.T) {
+	slowtest.Skip(t)
+	c := cluster.Start(t, cluster.Options{PeerCount: 4, GroupSize: 4, Depth: 4, AdjustTiming: []func(*ring.Timing){cluster.DisableResizes}})
+	c.RunFor(time.Minute)
+	c.RestartSupervisor()
+	c.AddPeers(1)
+	c.RunFor(c.Parameters.Timing.Lease)
+	cluster.CrashPeers(c.Peers[:1])
+	c.WaitUntilHealthy(5 * time.Minute)
+}

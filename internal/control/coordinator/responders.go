@@ -43,3 +43,19 @@ func (s *Supervisor) lacksRunningPeers(isOverdue bool) bool {
 	}
 	return 3*unregisteredCount > len(r.responses)
 }
+
+// reachesMostGroups reports whether most members have answered the latest probe in most of the probed groups. Colluders
+// are too few for that, so the responses then show whether the registry is complete.
+func (s *Supervisor) reachesMostGroups() bool {
+	probedCount, reachedCount := 0, 0
+	for _, g := range s.groups {
+		if !s.isProbed(g) {
+			continue
+		}
+		probedCount++
+		if probe := g.health.lastProbe; probe != nil && 2*probe.answerCount > probe.queriedCount {
+			reachedCount++
+		}
+	}
+	return 2*reachedCount > probedCount
+}
