@@ -24,4 +24,4 @@ A group without a quorum replaces nobody, so ordinary churn then takes its last 
 
 **What has changed.** A list from a partition is [renewed sooner](unused-list-delays-the-next.md) once further peers have registered, and a single address can [no longer fill](one-address-takes-a-group.md) the slots that a partition vacates in a public network.
 
-**Tests.** `TestKnownBugPartitionShrinksAClosedOrNeverFullGroup` is an expected failure, and depends on no seed. `TestSmallPublicNetworkOutlastsChurnAtHalfOfItsPeak` is the second run, which any fix must pass.
+**Tests.** `TestKnownBugPartitionShrinksAFullGroupOfAClosedNetwork` and `TestKnownBugGroupThatWasNeverFullShrinksAfterAPartition` are scripted expected failures. `TestSmallPublicNetworkOutlastsChurnAtHalfOfItsPeak` is the second run, which any fix must pass.

@@ -146,6 +146,6 @@ func TestSilentIdentitiesOfOneAddressStopNoList(t *testing.T) {
 	c.RunFor(time.Minute)
 	listCount := c.Supervisor.Status().Counters.Lists
 	c.RunFor(5 * time.Minute)
-	require.Greater(t, c.Supervisor.Status().Counters.FailedChallenges, uint64(0))
+	require.Positive(t, c.Supervisor.Status().Counters.FailedChallenges)
 	require.GreaterOrEqual(t, c.Supervisor.Status().Counters.Lists, listCount+8)
 }

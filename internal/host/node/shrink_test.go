@@ -12,28 +12,19 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// The side with the supervisor receives the same datagrams here as in TestSmallPublicNetworkOutlastsChurnAtHalfOfItsPeak.
-func TestKnownBugPartitionShrinksAClosedOrNeverFullGroup(t *testing.T) {
+// The side with the supervisor cannot tell this partition from the crashes that a declining network must survive.
+func TestKnownBugPartitionShrinksAFullGroupOfAClosedNetwork(t *testing.T) {
 	slowtest.Skip(t)
-	for name, startGroupOf7 := range map[string]func(*testing.T) *testNetwork{
-		"closed network": func(t *testing.T) *testNetwork {
-			return startNetwork(t, 10, 7, 0, shortenLeases, cluster.DisableResizes)
-		},
-		"never full": func(t *testing.T) *testNetwork { return startPublicNetwork(t, 7, 10) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := startGroupOf7(t)
-			config := n.WaitUntilHealthy(time.Minute)[0]
-			isCutOff := cluster.CollectAddresses(append(n.ListSparePeers(config), n.ListMembers(config)[:3]...))
-			n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
-			faultLimit := config.FaultLimit()
-			n.inspectProvenConfigs(20*time.Minute, func(proven *ring.Config) { faultLimit = min(faultLimit, proven.FaultLimit()) })
-			knownbug.ExpectMiss(t, "lowest fault limit", faultLimit, config.FaultLimit(), config.FaultLimit()-1)
-			n.EndPartition()
-			n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
-			n.RequireAllSaved()
-		})
-	}
+	n := startNetwork(t, 10, 7, 0, shortenLeases, cluster.DisableResizes)
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	isCutOff := cluster.CollectAddresses(append(n.ListSparePeers(config), n.ListMembers(config)[:3]...))
+	n.DropPackets(func(from, to netip.AddrPort) bool { return isCutOff[from] != isCutOff[to] })
+	faultLimit := config.FaultLimit()
+	n.inspectProvenConfigs(20*time.Minute, func(proven *ring.Config) { faultLimit = min(faultLimit, proven.FaultLimit()) })
+	knownbug.ExpectMiss(t, "lowest fault limit", faultLimit, config.FaultLimit(), config.FaultLimit()-1)
+	n.EndPartition()
+	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	n.RequireAllSaved()
 }
 
 func TestSmallPublicNetworkOutlastsChurnAtHalfOfItsPeak(t *testing.T) {
