@@ -93,7 +93,11 @@ func (f *configFile) addValue(key string, value any, flag *kong.Flag) error {
 		return fmt.Errorf("%s is %q, expected one of %s", key, text, flag.Enum)
 	}
 	scanner := kong.ScanFromTokens(kong.Token{Type: kong.FlagValueToken, Value: text})
-	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, reflect.New(flag.Target.Type()).Elem()); err != nil {
+	target := reflect.New(flag.Target.Type()).Elem()
+	if target.Kind() == reflect.Pointer {
+		target.Set(reflect.New(target.Type().Elem()))
+	}
+	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: scanner}, target); err != nil {
 		return fmt.Errorf("%s: %w", key, err)
 	}
 	f.values[key] = text

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os/signal"
 	"strings"
 	"syscall"
 
@@ -20,6 +21,8 @@ const (
 	exitUnavailable = 4
 	// exitPreconditionFailed means that --if-version or --if-absent has refused a write.
 	exitPreconditionFailed = 5
+	// exitOutputFailed means that the change of a command is saved, and that a later step has failed.
+	exitOutputFailed = 6
 )
 
 // commandError is an error with an exit code and the user's next step.
@@ -38,6 +41,20 @@ func addHint(err, cause error, hint string) error {
 		return &commandError{err, exitError, hint}
 	}
 	return err
+}
+
+// markSaved returns err, which may be nil, as the failure of a step after a saved change.
+func markSaved(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &commandError{fmt.Errorf("the change is saved, but its result was not written: %w", err), exitOutputFailed, "do not repeat the change"}
+}
+
+// reportSaved runs printResult after a saved change. A closed pipe is then an error, and does not end the process.
+func reportSaved(printResult func() error) error {
+	signal.Ignore(syscall.SIGPIPE)
+	return markSaved(printResult())
 }
 
 func newUsageError(err error) error {

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -45,6 +44,11 @@ func (f jsonFlag) printResult(value any, text string) error {
 	}
 	_, err := os.Stdout.WriteString(text)
 	return err
+}
+
+// printSaved is printResult for a saved change.
+func (f jsonFlag) printSaved(value any, text string) error {
+	return reportSaved(func() error { return f.printResult(value, text) })
 }
 
 type timeoutFlag struct {
@@ -106,8 +110,15 @@ func (f connectionFlags) useClient(ctx context.Context, operation func(context.C
 	if err != nil {
 		return err
 	}
-	err = f.runWithProgress(ctx, func(ctx context.Context) error { return operation(ctx, client) })
-	return errors.Join(err, client.Close())
+	defer closeClient(client)
+	return f.runWithProgress(ctx, func(ctx context.Context) error { return operation(ctx, client) })
+}
+
+// closeClient only warns of a failure, which does not change the outcome of an operation.
+func closeClient(client *pollen.Client) {
+	if err := client.Close(); err != nil {
+		printProgress("warning: %v", err)
+	}
 }
 
 // result is the output of a command: value with --json, and otherwise text.
@@ -130,7 +141,7 @@ type signingFlags struct {
 	keyFlag
 }
 
-// printSignedCall is useClient with the key. It prints the result of call unless that fails.
+// printSignedCall is useClient with the key. It prints the result of call, which saves a change, unless that fails.
 func (f signingFlags) printSignedCall(ctx context.Context, call func(context.Context, *pollen.Client, *pollen.Key) (result, error)) error {
 	key, err := loadKey(f.Key)
 	if err != nil {
@@ -141,6 +152,6 @@ func (f signingFlags) printSignedCall(ctx context.Context, call func(context.Con
 		if err != nil {
 			return err
 		}
-		return f.printResult(output.value, output.text)
+		return f.printSaved(output.value, output.text)
 	})
 }

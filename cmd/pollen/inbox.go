@@ -70,9 +70,14 @@ type inboxTicketCommand struct {
 }
 
 func (c *inboxTicketCommand) Run(ctx context.Context) error {
-	return c.printSignedCall(ctx, func(_ context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
+	key, err := loadKey(c.Key)
+	if err != nil {
+		return err
+	}
+	return c.useClient(ctx, func(_ context.Context, client *pollen.Client) error {
 		text, err := client.IssueTicket(key, string(c.Name), c.Label).MarshalText()
-		return describeField("ticket", string(text)), err
+		output := describeField("ticket", string(text))
+		return errors.Join(err, c.printResult(output.value, output.text))
 	})
 }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -44,7 +43,7 @@ func (c *largePutCommand) Run(ctx context.Context) error {
 		return err
 	}
 	receipt := describeBlob(address, savedInField{})
-	return c.printResult(receipt.value, receipt.text)
+	return c.printSaved(receipt.value, receipt.text)
 }
 
 // progressStepSize is the number of bytes between two progress lines without a terminal.
@@ -72,12 +71,12 @@ func (f connectionFlags) runTransfer(ctx context.Context, transfer func(context.
 	if err != nil {
 		return err
 	}
+	defer closeClient(client)
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
 	progress := &transferProgress{progressLine: startProgressLine("waiting for the network")}
-	err = transfer(ctx, client, progress)
-	progress.stop()
-	return errors.Join(err, client.Close())
+	defer progress.stop()
+	return transfer(ctx, client, progress)
 }
 
 type largeGetCommand struct {

@@ -21,7 +21,7 @@ const description = `A distributed hash table for owner-signed records that tole
 
 Settings come from flags, then POLLEN_* environment variables, then the configuration file.
 
-Exit codes: 0 success, 1 error, 2 usage, 3 not found, 4 unavailable, 5 precondition failed.`
+Exit codes: 0 success, 1 error, 2 usage, 3 not found, 4 unavailable, 5 precondition failed, 6 saved without its output.`
 
 // commandLine is the grammar of the program.
 type commandLine struct {

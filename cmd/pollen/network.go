@@ -68,7 +68,7 @@ Next, start the supervisor and at least %d peers:
   pollen supervisor --network %[2]q --data-dir %[6]q
   pollen peer --network %[2]q --data-dir DIR
 `
-	return c.printResult(map[string]string{"network_id": network.ID(), "network_file": c.Network, "data_dir": directory},
+	return c.printSaved(map[string]string{"network_id": network.ID(), "network_file": c.Network, "data_dir": directory},
 		fmt.Sprintf(text, network.ID(), c.Network, filepath.Join(directory, daemon.SupervisorKeyFileName), rootKeyFile, c.GenesisPeers, directory))
 }
 

@@ -28,8 +28,7 @@ func (f editFlags) editNetwork(edit func(supervisor.NetworkEditor) error, nextSt
 	if err := edit(supervisor.NetworkEditor{NetworkFile: f.Network, DataDirectory: directory, RootKeyFile: f.RootKey}); err != nil {
 		return addHint(err, supervisor.ErrNoRootKey, `name its file with --root-key, or give an older network one with "pollen network add-root-key"`)
 	}
-	_, err = fmt.Printf("Updated %s. %s\n", f.Network, nextStep)
-	return err
+	return jsonFlag{}.printSaved(nil, fmt.Sprintf("Updated %s. %s\n", f.Network, nextStep))
 }
 
 type addRootKeyCommand struct {
@@ -65,10 +64,10 @@ func (c *createSupervisorKeyCommand) Run() error {
 		return err
 	}
 	key, err := supervisor.CreateKey(directory)
-	if err == nil {
-		_, err = fmt.Println(key)
+	if err != nil {
+		return err
 	}
-	return err
+	return jsonFlag{}.printSaved(nil, fmt.Sprintln(key))
 }
 
 type addSupervisorCommand struct {

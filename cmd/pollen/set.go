@@ -33,5 +33,5 @@ func (c *setCommand) Run(ctx context.Context) error {
 	if err := requestDaemon(ctx, c.directoryFlags, c.timeoutFlag, peerRole, http.MethodPost, "/v1/settings?"+query.Encode(), &document); err != nil {
 		return err
 	}
-	return printDaemonStatus(c.jsonFlag, document)
+	return reportSaved(func() error { return printDaemonStatus(c.jsonFlag, document) })
 }

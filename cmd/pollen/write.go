@@ -17,16 +17,17 @@ type keygenCommand struct {
 }
 
 func (c *keygenCommand) Run() (err error) {
-	key := pollen.GenerateKey()
+	key, printOwner := pollen.GenerateKey(), c.printSaved
 	if c.Show {
 		key, err = loadKey(c.Key)
+		printOwner = c.printResult
 	} else {
 		err = addHint(key.Save(c.Key), fs.ErrExist, "a key is never overwritten; choose another --key, or print this key's owner id with --show")
 	}
 	if err != nil {
 		return err
 	}
-	return c.printResult(map[string]any{"owner": key.Owner(), "key_file": c.Key}, key.Owner().String()+"\n")
+	return printOwner(map[string]any{"owner": key.Owner(), "key_file": c.Key}, key.Owner().String()+"\n")
 }
 
 // recordUploadLimit, in bytes per second, lets both rounds of one full record leave without pacing: about 60 kB.
@@ -44,7 +45,7 @@ type savedInField struct {
 	SavedInMilliseconds *int64 `json:"saved_in_ms,omitzero"`
 }
 
-// writeFunc makes the write of a command.
+// writeFunc makes the write of a command. It returns the record if that is saved, even if a later step fails.
 type writeFunc func(context.Context, *pollen.Client, *pollen.Key) (*pollen.Record, error)
 
 // saveRecord runs write with the owner's key and prints the address of its result.
@@ -59,6 +60,9 @@ func (f writeFlags) saveRecord(ctx context.Context, write writeFunc) error {
 			return result{}, err
 		}
 		written, err := write(ctx, client, key)
+		if written != nil {
+			err = markSaved(err)
+		}
 		if err != nil {
 			return result{}, err
 		}
@@ -123,11 +127,16 @@ type revokeCommand struct {
 	writeFlags
 	preconditionFlags
 
-	Yes  bool       `help:"Confirm that the name can never be written again." env:"-"`
-	Name recordName `arg:"" help:"The name of the record."`
+	Account *pollen.Owner `help:"Is refused, so that the setting of put and delete cannot make the key revoke its own name." hidden:""`
+	Yes     bool          `help:"Confirm that the name can never be written again." env:"-"`
+	Name    recordName    `arg:"" help:"The name of the record."`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
+	if c.Account != nil {
+		const hint = `use "pollen delete" or "pollen account revoke-device"; to revoke a name of the key itself, remove the setting account`
+		return &commandError{fmt.Errorf("account is %s, but a name of an account cannot be revoked", c.Account), exitUsage, hint}
+	}
 	if !c.Yes {
 		return &commandError{fmt.Errorf("a revocation of %q cannot be undone", c.Name), exitUsage, `confirm it with --yes, or use "pollen delete"`}
 	}
