@@ -12,7 +12,7 @@ import {
 } from "./inbox.js";
 import type { OwnerKey } from "./key.js";
 import { readTree, writeTree } from "./large.js";
-import { decodeOwner } from "./owner.js";
+import { decodeOwner, encodeOwner } from "./owner.js";
 import { encodeBlobPath, encodePath, encodeTime } from "./path.js";
 import { type Precondition, encodePrecondition, rejectPrecondition } from "./precondition.js";
 import { WriteQueue } from "./queue.js";
@@ -20,7 +20,10 @@ import { type Receipt, buildReceipt } from "./receipt.js";
 import {
   type SignedRecord,
   computeHash,
+  copyValue,
   decodeRecord,
+  deriveAccount,
+  encodeRecord,
   hashRecord,
   validateFields,
   validateName,
@@ -51,7 +54,7 @@ export interface SignOptions extends RequestOptions {
 }
 
 export interface AccountOptions {
-  /** Writes the name of this account, of which the peer's owner is a device. */
+  /** Writes the name of this account, of which the peer's owner is a device. "self" is the account of that owner. */
   account?: string;
 }
 
@@ -111,10 +114,10 @@ export class PollenClient {
   }
 
   static async connect(options: ConnectOptions): Promise<PollenClient> {
-    const connection = new Connection({ ...options });
+    const [connection, { networkId }] = [new Connection({ ...options }), options];
     const status = await connection.callJson<PeerStatus>({ method: "GET", path: "/v1/status" }, new Deadline());
-    if (options.networkId !== undefined && options.networkId.toLowerCase() !== status.network_id) {
-      throw new PollenError("invalid", `the peer is in network ${status.network_id}, expected ${options.networkId}`);
+    if (networkId !== undefined && networkId.toLowerCase() !== status.network_id) {
+      throw new PollenError("invalid", `the peer is in network ${status.network_id}, expected ${networkId}`);
     }
     return new PollenClient(connection, status);
   }
@@ -158,20 +161,22 @@ export class PollenClient {
     return parsed.map((entry) => (typeof entry === "string" ? results[position++] : entry));
   }
 
-  /** Gives each request the default timeout. Its unavailable addresses get another turn, until a request has no answer at all. */
+  /**
+   * Gives each request the default timeout, and its unavailable addresses another turn if it has any answer. After a request
+   * without one, all waiting addresses share one timeout, because they may be in other ranges.
+   */
   async #lookUpWhileAnswered(normalized: string[], signal?: AbortSignal): Promise<Result[]> {
-    const detail = "timeout without an answer to any address of the batch";
-    const results: Result[] = normalized.map((address) => ({ address, outcome: "unavailable", detail }));
+    const results = new Array<Result>(normalized.length);
     const waitingIndexes = normalized.map((_, index) => index);
-    while (waitingIndexes.length > 0) {
-      const indexes = waitingIndexes.splice(0, MAX_BATCH_SIZE);
+    for (let isAnswered = true; waitingIndexes.length > 0;) {
+      const indexes: number[] = waitingIndexes.splice(0, isAnswered ? MAX_BATCH_SIZE : Infinity);
       const addresses = indexes.map((index) => normalized[index]);
-      for (const [position, result] of (await this.#lookUp(addresses, new Deadline({ signal }))).entries()) {
+      for (const [position, result] of (await this.#lookUpInParts(addresses, new Deadline({ signal }), 0)).entries()) {
         results[indexes[position]] = result;
       }
       const failedIndexes = indexes.filter((index) => results[index].outcome === "unavailable");
-      if (failedIndexes.length === indexes.length) break;
-      waitingIndexes.push(...failedIndexes);
+      isAnswered = failedIndexes.length < indexes.length;
+      if (isAnswered) for (const index of failedIndexes) waitingIndexes.push(index);
     }
     return results;
   }
@@ -190,7 +195,7 @@ export class PollenClient {
 
   /** Saves value under name. It takes effect at most once, and outranks every write that was sent before the call. */
   async put(name: string, value: Uint8Array | string, options: PutOptions = {}): Promise<Receipt> {
-    return this.#enqueueWrite({ kind: "value", name, value: Buffer.from(value), expiry: encodeExpiry(options) }, options);
+    return this.#enqueueWrite({ kind: "value", name, value: copyValue(value), expiry: encodeExpiry(options) }, options);
   }
 
   /**
@@ -201,7 +206,8 @@ export class PollenClient {
    */
   async update(name: string, change: Change, options: UpdateOptions = {}): Promise<Receipt> {
     rejectPrecondition("update", options);
-    const { key, account, idempotent = false } = options;
+    const { key, idempotent = false } = options;
+    const account = options.account === undefined ? undefined : this.#normalizeAccount(options.account);
     const address = this.#normalizeAddress(`${account ?? key?.owner ?? this.owner}/${name}`);
     const [expiry, deadline] = [encodeExpiry(options), new Deadline(options)];
     const read = async () => {
@@ -228,7 +234,7 @@ export class PollenClient {
 
   /** Saves an immutable value and returns its address for getBlob. */
   async putBlob(value: Uint8Array | string, options: BlobOptions = {}): Promise<BlobAddress> {
-    const body = Buffer.from(value);
+    const body = copyValue(value);
     const deadline = new Deadline(options);
     const { save, ...address } = await this.#prepareBlobs(options, deadline);
     await save(body, deadline);
@@ -238,7 +244,8 @@ export class PollenClient {
   /** Saves a record of any owner and kind that was signed elsewhere. */
   async publish(record: SignedRecord, options: RequestOptions & Precondition = {}): Promise<void> {
     if (record.kind === "blob") rejectPrecondition("a blob", options);
-    await this.#writer.saveSigned(record, { headers: encodePrecondition(options) }, new Deadline(options));
+    const copy = decodeRecord(structuredClone(encodeRecord(record)));
+    await this.#writer.saveSigned(copy, { headers: encodePrecondition(options) }, new Deadline(options));
   }
 
   startPut(name: string, value: Uint8Array | string, options?: PutOptions): PendingWrite<Receipt> {
@@ -273,8 +280,9 @@ export class PollenClient {
 
   /** Saves up to 1 MiB as blobs and returns the address for getLargeValue. Without timeoutMs, each blob has the default timeout. */
   async putLargeValue(value: Uint8Array | string, options: BlobOptions = {}): Promise<BlobAddress> {
+    options = copyOptions(options);
     const getOptions = shareTimeout(options);
-    const body = Buffer.from(value);
+    const body = copyValue(value);
     const { save, ...address } = await this.#prepareBlobs(options, new Deadline(options));
     if (options.key) return { ...address, valueHash: await writeTree(body, (chunk) => save(chunk, new Deadline(getOptions()))) };
     // The peer uploads only the blobs that the members lack.
@@ -292,7 +300,7 @@ export class PollenClient {
 
   /** Yields the verified chunks of a large value, in order. It fails with the code "not_found" or "expired" if there is none. */
   getLargeValue(owner: string, valueHash: string, options: BlobReadOptions = {}): AsyncGenerator<Buffer, void> {
-    const getOptions = shareTimeout(options);
+    const getOptions = shareTimeout(copyOptions(options));
     return readTree(valueHash, (hash) => this.#readBlob(owner, hash, getOptions()));
   }
 
@@ -302,7 +310,11 @@ export class PollenClient {
    * signal aborts or the caller leaves the loop. It fails with the code "version_lost" if the restarted peer no longer finds a
    * version that the watch has yielded, which is possible only if its write was not saved.
    */
-  async *watch(addresses: string[], { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<Result, void> {
+  watch(addresses: string[], { signal }: Pick<RequestOptions, "signal"> = {}): AsyncGenerator<Result, void> {
+    return this.#streamWatch([...addresses], signal);
+  }
+
+  async *#streamWatch(addresses: string[], signal?: AbortSignal): AsyncGenerator<Result, void> {
     if (addresses.length === 0) throw new PollenError("invalid", "addresses is empty, expected at least one");
     yield* this.createWatcher(addresses, { signal });
   }
@@ -336,7 +348,12 @@ export class PollenClient {
   /** Saves value in the inbox at address, signed by the peer's owner, and returns the id of the entry. */
   async appendEntry(address: string, value: Uint8Array | string, options: AppendOptions = {}): Promise<string> {
     const query: ApiRequest["query"] = options.ticket === undefined ? {} : { ticket: options.ticket };
-    const request: ApiRequest = { method: "POST", path: `/v1/inboxes/${this.#encodeAddress(address)}`, query, body: value };
+    const request: ApiRequest = {
+      method: "POST",
+      path: `/v1/inboxes/${this.#encodeAddress(address)}`,
+      query,
+      body: copyValue(value),
+    };
     return (await this.#callAsOwner<{ id: string }>(request, options)).id;
   }
 
@@ -350,7 +367,8 @@ export class PollenClient {
    * Passes each entry of the inbox name to handle, and acknowledges those for which it does not throw. The others stay for the
    * next call, which then fails with the first error. The entries of an incomplete listing are handled too.
    */
-  async receiveEntries(name: string, handle: (entry: Entry) => unknown, options?: RequestOptions): Promise<void> {
+  async receiveEntries(name: string, handle: (entry: Entry) => unknown, options: RequestOptions = {}): Promise<void> {
+    options = copyOptions(options);
     const errors: unknown[] = [];
     const entries = await this.listEntries(`self/${name}`, options).catch((error) => {
       errors.push(error);
@@ -376,9 +394,9 @@ export class PollenClient {
 
   /** Removes entries from the inbox name of the peer's owner. It is safe to repeat. */
   async acknowledgeEntries(name: string, ids: string[], options: RequestOptions = {}): Promise<void> {
-    const getOptions = shareTimeout(options);
-    for (let start = 0; start < ids.length; start += MAX_ACKNOWLEDGED_COUNT) {
-      const query = { entry: ids.slice(start, start + MAX_ACKNOWLEDGED_COUNT) };
+    const [waitingIds, getOptions] = [[...ids], shareTimeout(copyOptions(options))];
+    while (waitingIds.length > 0) {
+      const query = { entry: waitingIds.splice(0, MAX_ACKNOWLEDGED_COUNT) };
       await this.#callAsOwner({ method: "DELETE", path: `/v1/inboxes/${encodePath("self", name)}`, query }, getOptions());
     }
   }
@@ -410,14 +428,14 @@ export class PollenClient {
 
   async getAccount(account: string, options?: RequestOptions): Promise<Account> {
     return this.#connection.callJson(
-      { method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}` },
+      { method: "GET", path: `/v1/accounts/${this.#normalizeAccount(account)}` },
       new Deadline(options),
     );
   }
 
   /** Returns one result for each name of account that is not deleted or expired. */
   async listRecords(account: string, options?: RequestOptions): Promise<Result[]> {
-    const request: ApiRequest = { method: "GET", path: `/v1/accounts/${encodeURIComponent(account)}/records` };
+    const request: ApiRequest = { method: "GET", path: `/v1/accounts/${this.#normalizeAccount(account)}/records` };
     const verifyResults = (results: ResultJson[]) => results.map((json) => this.#verifyResult(json.address, json));
     return this.#list(request, "results", verifyResults, options);
   }
@@ -470,11 +488,10 @@ export class PollenClient {
   }
 
   #enqueueWrite(draft: Write, options: DeleteOptions): Promise<Receipt> {
-    const { key, account } = options;
+    const { key } = options;
+    const account = options.account === undefined ? undefined : this.#normalizeAccount(options.account);
     const write = { ...draft, key, account, headers: encodePrecondition(options) };
-    const signer = account
-      ? { owner: account.toLowerCase(), certificate: { device: this.owner } }
-      : { owner: key?.owner ?? this.owner };
+    const signer = account ? { owner: account, certificate: { device: this.owner } } : { owner: key?.owner ?? this.owner };
     const header = { ...draft, ...signer, expiresAt: Number(draft.expiry?.expires_at ?? 0) };
     // The peer never sees a write that a later one replaces, and so cannot refuse it.
     validateFields({ ...header, kind: "value", sequence: 1n, valueHash: computeHash(draft.value) });
@@ -522,6 +539,11 @@ export class PollenClient {
     return owner.toLowerCase() === "self" ? this.owner : owner.toLowerCase();
   }
 
+  /** Resolves "self" here, because the peer may have restarted with another key. */
+  #normalizeAccount(account: string): string {
+    return account.toLowerCase() === "self" ? deriveAccount(this.owner) : encodeOwner(decodeOwner(account));
+  }
+
   /** Returns json, or the outcome "invalid" if its record is not an authentic one of address. */
   #verifyResult(address: string, json: ResultJson): Result {
     if (!json.record) return json as Result;
@@ -539,6 +561,11 @@ export class PollenClient {
       return { address, outcome: "invalid", detail: `the peer returned an invalid record for ${address}: ${error}` };
     }
   }
+}
+
+/** Returns options for a call that reads them after its first step, when the caller may have changed its own. */
+function copyOptions<Options extends RequestOptions & Expiry>(options: Options): Options {
+  return { ...options, ...(options.expiresAt && { expiresAt: new Date(options.expiresAt) }) };
 }
 
 /** Returns a function that gives each step of a call the time that is left of options.timeoutMs, if that is set. */

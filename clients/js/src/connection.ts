@@ -45,6 +45,11 @@ const MAX_STREAM_SILENCE_MS = 30_000;
 /** Limits the connections of reads, and those of writes, which take longer. Each event stream has its own. */
 const MAX_CONNECTIONS = 128;
 
+export const RECONNECT_DELAY_MS = 500;
+
+/** The cause of a "connection" error if the peer has kept the connection open, and sent nothing. */
+export class SilenceError extends Error {}
+
 /** Sends requests to one peer. It uses node:http, because fetch would rewrite the names "." and "..". */
 export class Connection {
   /** Once it is set, a peer of another network refuses every request. */
@@ -121,14 +126,15 @@ export class Connection {
       proof: { url, token, isDirect: "dataDirectory" in this.#location, timeoutMs: timeout, signal },
     };
     let timer: NodeJS.Timeout | undefined;
-    const response = await new Promise<IncomingMessage | undefined>((resolve, reject) => {
+    let response: IncomingMessage | undefined = undefined;
+    response = await new Promise<IncomingMessage | undefined>((resolve, reject) => {
       const outgoing = request(url, options, resolve).on("error", (error: NodeJS.ErrnoException) => {
         // The peer may have closed an idle connection just before its reuse. Each further attempt takes another one.
         const isStale = outgoing.reusedSocket && (error.code === "ECONNRESET" || error.code === "EPIPE");
         if (isStale && !apiRequest.isWrite) resolve(undefined);
         else reject(error);
       });
-      const fail = () => outgoing.destroy(new Error(`no data from ${url} for ${timeout} ms`));
+      const fail = () => (response ?? outgoing).destroy(new SilenceError(`no data from ${url} for ${timeout} ms`));
       // The socket's own timeout starts only after the proof.
       timer = setTimeout(fail, timeout);
       outgoing.on("timeout", fail).end(body);

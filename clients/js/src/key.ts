@@ -3,7 +3,7 @@ import { type KeyObject, createPrivateKey, createPublicKey, randomBytes, sign } 
 import { PollenError } from "./error.js";
 import { createPrivateFile } from "./file.js";
 import { encodeOwner } from "./owner.js";
-import { type Kind, type SignedRecord, buildSignedMessage, computeHash, validateFields } from "./record.js";
+import { type Kind, type SignedRecord, buildSignedMessage, computeHash, copyValue, validateFields } from "./record.js";
 import { readLine } from "./text.js";
 
 const SEED_SIZE = 32;
@@ -56,7 +56,7 @@ export class OwnerKey {
 
   /** Signs draft for one network, without contacting it. */
   sign(networkId: string, { kind = "value", name = "", sequence, expiresAt = 0, value = "" }: Draft): SignedRecord {
-    const bytes = Buffer.from(value);
+    const bytes = copyValue(value);
     const header = { kind, owner: this.owner, name, sequence, expiresAt, value: bytes, valueHash: computeHash(bytes) };
     validateFields(header);
     return { ...header, signature: sign(null, buildSignedMessage(networkId, header), this.#privateKey) };

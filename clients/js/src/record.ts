@@ -1,4 +1,5 @@
 import { createHash, createPublicKey, verify } from "node:crypto";
+import { isUint8Array } from "node:util/types";
 
 import * as ed25519 from "@noble/ed25519";
 
@@ -85,6 +86,15 @@ export function decodeHash(field: string, text: string): Buffer {
 
 function requireValid(condition: boolean, message: string): void {
   if (!condition) throw new PollenError("invalid", message);
+}
+
+/** Returns the bytes of a caller's value, which later changes of that do not affect. field names it in an error. */
+export function copyValue(value: Uint8Array | string, field = "value"): Buffer {
+  requireValid(
+    typeof value === "string" || isUint8Array(value),
+    `${field} has type ${typeof value}, expected a string or a Uint8Array`,
+  );
+  return Buffer.from(value);
 }
 
 /** Throws unless name is 1 to MAX_NAME_SIZE bytes of UTF-8. */

@@ -30,6 +30,7 @@ export interface SpawnedPeer {
 
 /** Starts `pollen peer` and connects to it. The peer exits with this process, however that ends, and does not keep it running. */
 export async function spawnPeer(options: SpawnOptions): Promise<SpawnedPeer> {
+  options = { ...options, flags: options.flags?.slice() };
   const deadline = new Deadline(options);
   for (const startMs = performance.now(); ; await sleep(POLL_INTERVAL_MS)) {
     try {

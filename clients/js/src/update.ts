@@ -1,7 +1,12 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { isUint8Array } from "node:util/types";
+
+import { RECONNECT_DELAY_MS } from "./connection.js";
 import type { Deadline } from "./deadline.js";
 import { PollenError, hasCode, hasNoEffect } from "./error.js";
 import type { Precondition } from "./precondition.js";
 import type { Receipt } from "./receipt.js";
+import { copyValue } from "./record.js";
 import type { VerifiedRecord } from "./result.js";
 
 /** Returns the value that replaces current, which is null if the name has no value. It may run several times. */
@@ -18,15 +23,13 @@ export async function runUpdate({ read, change, write }: UpdateSteps, isIdempote
   let mayHaveEffect = false;
   try {
     for (;;) {
-      const current = await read();
-      const value = await deadline.waitFor((async () => change(current))(), "the change function");
-      if (typeof value !== "string" && !(value instanceof Uint8Array)) {
-        throw new PollenError("invalid", `the change function returned ${typeof value}, expected a string or a Uint8Array`);
-      }
+      const current = await (mayHaveEffect ? repeatUntilConnected(read, deadline) : read());
+      const precondition = current ? { ifVersion: current.hash } : { ifAbsent: true };
+      const value = await deadline.waitFor(runChange(change, current), "the change function");
       try {
-        return await write(Buffer.from(value), current ? { ifVersion: current.hash } : { ifAbsent: true });
+        return await write(value, precondition);
       } catch (error) {
-        const isTransient = hasCode(error, "unavailable") || hasCode(error, "superseded");
+        const isTransient = hasCode(error, "unavailable") || hasCode(error, "superseded") || hasCode(error, "connection");
         const isRepeatable = isIdempotent && isTransient && !hasNoEffect(error);
         if (!isRepeatable && !hasCode(error, "precondition_failed")) throw error;
         mayHaveEffect ||= isRepeatable;
@@ -37,5 +40,22 @@ export async function runUpdate({ read, change, write }: UpdateSteps, isIdempote
     if (!mayHaveEffect || deadline.signal?.aborted) throw error;
     const code = error instanceof PollenError ? error.code : "unavailable";
     throw new PollenError(code, `an earlier attempt may take effect: ${error}`, { cause: error, outcomeUnknown: true });
+  }
+}
+
+/** Copies a synchronous result before any other code can reuse its buffer. */
+async function runChange(change: Change, current: VerifiedRecord | null): Promise<Buffer> {
+  const changed = change(current);
+  return copyValue(isUint8Array(changed) ? changed : await changed, "the result of change");
+}
+
+async function repeatUntilConnected<Value>(step: () => Promise<Value>, deadline: Deadline): Promise<Value> {
+  for (;;) {
+    try {
+      return await step();
+    } catch (error) {
+      if (!hasCode(error, "connection")) throw error;
+    }
+    await deadline.waitFor(sleep(RECONNECT_DELAY_MS), "a restart of the peer");
   }
 }

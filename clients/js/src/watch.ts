@@ -1,12 +1,11 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { ApiRequest, Connection } from "./connection.js";
+import { type ApiRequest, type Connection, RECONNECT_DELAY_MS, SilenceError } from "./connection.js";
 import { Deadline } from "./deadline.js";
 import { PollenError, hasCode } from "./error.js";
 import type { Result, ResultJson } from "./result.js";
 
-const RECONNECT_DELAY_MS = 500;
 /** The time without a connection after which all addresses are unavailable. A restart of the peer takes less. */
 const MAX_DISCONNECTION_MS = 5000;
 
@@ -33,7 +32,8 @@ export async function* streamResults<Event>(
       if (signal?.aborted) return;
       if (!hasCode(error, "connection") && !hasCode(error, "unavailable")) throw error;
       disconnectedAtMs ??= performance.now();
-      if (performance.now() - disconnectedAtMs >= MAX_DISCONNECTION_MS) yield* describeOutage(String(error));
+      const isSilent = (error as Error).cause instanceof SilenceError;
+      if (isSilent || performance.now() - disconnectedAtMs >= MAX_DISCONNECTION_MS) yield* describeOutage(String(error));
     }
     await sleep(RECONNECT_DELAY_MS, undefined, { signal }).catch(() => {}); // The loop condition handles an abort.
   }

@@ -105,6 +105,60 @@ test("writes in an account until the device is revoked", async () => {
   assert.equal(await writer.get(`${account}/a/b`), null);
 });
 
+test("copies the input of each call", async () => {
+  const [key, value] = [new OwnerKey(), Buffer.from("one")];
+  await writer.createInbox("copied", { workBits: -1 });
+  const appending = writer.appendEntry("self/copied", value);
+  const updating = Promise.all(["a", "b"].map((name) => writer.update(`copied ${name}`, () => value.fill(name))));
+  value.write("two");
+  const [id] = await Promise.all([appending, updating]);
+  assert.equal(String((await writer.listEntries("self/copied"))[0].value), "one");
+  assert.equal(String((await writer.get("self/copied a"))?.value), "aaa");
+
+  const ids = [...Array.from({ length: 256 }, () => randomBytes(16).toString("hex")), id];
+  await Promise.all([writer.acknowledgeEntries("copied", ids), ids.splice(0)]);
+  assert.deepEqual(await writer.listEntries("self/copied"), []);
+
+  const record = key.sign(writer.networkId, { name: "copied", sequence: 1n, value: "one" });
+  await Promise.all([writer.publish(record), record.value.write("two"), (record.sequence = 2n)]);
+
+  /** @type {import("../dist/index.js").BlobOptions} */
+  const options = { key, expiresAt: new Date(4e12) };
+  const [{ valueHash }] = await Promise.all([writer.putLargeValue("large", options), delete options.key]);
+  const chunks = writer.getLargeValue(key.owner, valueHash, options);
+  options.expiresAt?.setTime(5e12);
+  assert.equal(String(await buffer(chunks)), "large");
+
+  const addresses = [`${writer.owner}/copied a`];
+  const results = writer.watch(addresses);
+  addresses[0] = "self/copied b";
+  assert.equal((await results.next()).value?.address, `${writer.owner}/copied a`);
+  await results.return();
+});
+
+test("refuses a value that is neither a string nor a Uint8Array", async () => {
+  const expected = { code: "invalid", outcomeUnknown: false };
+  for (const value of /** @type {any[]} */ ([new ArrayBuffer(1), Uint16Array.of(256), undefined])) {
+    await assert.rejects(writer.appendEntry("self/a", value), expected);
+    await assert.rejects(writer.put("a", value), expected);
+    await assert.rejects(writer.putBlob(value), expected);
+    await assert.rejects(writer.putLargeValue(value), expected);
+  }
+});
+
+test("takes self for the account of the owner that it has connected to", async () => {
+  const dataDirectory = mkdtempSync(join(directory, "account-"));
+  selectPeer(dataDirectory, 2);
+  const client = await PollenClient.connect({ dataDirectory });
+  const { account } = await client.createAccount([client.owner]);
+  await client.put("list", "own");
+  assert.equal((await client.put("list", "1", { account: "self" })).owner, account);
+  await client.update("list", increment, { account: "SELF", timeoutMs: 3000 });
+  selectPeer(dataDirectory, 3);
+  assert.equal(String((await client.listRecords("self"))[0].record?.value), "2");
+  assert.equal((await client.getAccount("self")).account, account);
+});
+
 test("reports each address beyond the limit of watches", async () => {
   const addresses = Array.from({ length: 8198 }, (_, index) => `self/watched${index}`);
   const outcomes = [];
@@ -382,16 +436,18 @@ test("sends nothing to another program on the port of its peer", async (t) => {
   await assert.rejects(client.getStatus({ signal: AbortSignal.timeout(50) }), { name: "TimeoutError" });
 });
 
+/** Makes dataDirectory name the API of a peer. @param {string} dataDirectory @param {number} index */
+function selectPeer(dataDirectory, index) {
+  writeFileSync(join(dataDirectory, "api-token"), peers[index].api_token);
+  writeFileSync(join(dataDirectory, "api-url"), peers[index].api_url);
+}
+
 test("refuses to write as another owner than the one that it reads", async () => {
   const dataDirectory = mkdtempSync(join(directory, "replaced-"));
-  const selectPeer = (/** @type {number} */ index) => {
-    writeFileSync(join(dataDirectory, "api-token"), peers[index].api_token);
-    writeFileSync(join(dataDirectory, "api-url"), peers[index].api_url);
-  };
-  selectPeer(0);
+  selectPeer(dataDirectory, 0);
   const client = await PollenClient.connect({ dataDirectory });
   await client.put("replaced", "v1");
-  selectPeer(1);
+  selectPeer(dataDirectory, 1);
   await assert.rejects(client.put("replaced", "v2"), { code: "invalid", outcomeUnknown: false });
   assert.equal(String((await client.get("self/replaced"))?.value), "v1");
   assert.equal(await reader.get("self/replaced"), null);
@@ -426,6 +482,19 @@ test("continues a batch without a timeout while it gets answers", async (t) => {
   const results = await client.getBatch(["self/dead", ...Array(3000).fill("self/a")]);
   assert.deepEqual([results[0].outcome, results.filter(({ outcome }) => outcome === "not_found").length], ["unavailable", 3000]);
   assert.ok(Math.min(...timeoutsMs) > 9000, `the timeouts are ${timeoutsMs}`);
+});
+
+test("reads the rest of a batch after a request without any answer", async (t) => {
+  const client = await connectToFakePeer(t, async (request, response) => {
+    const { addresses } = JSON.parse(String(await buffer(request)));
+    const answer = (/** @type {string} */ address) => ({ outcome: address.endsWith("/dead") ? "unavailable" : "not_found" });
+    response.end(JSON.stringify({ results: addresses.map(answer) }));
+  });
+  const results = await client.getBatch([...Array(2000).fill("self/dead"), "self/a", "self/dead"]);
+  assert.deepEqual(
+    results.slice(-3).map(({ outcome }) => outcome),
+    ["unavailable", "not_found", "unavailable"],
+  );
 });
 
 test("leaves its peer capacity for other calls during a long batch", async (t) => {
@@ -562,6 +631,16 @@ test("repeats an update after an unknown outcome only if it is idempotent", asyn
   failures = [["unavailable", true]];
   await client.update("unknown", increment, { idempotent: true });
   assert.equal(String((await client.get("self/unknown"))?.value), "1");
+});
+
+test("continues an idempotent update across a restart of its peer", async (t) => {
+  let restartsAtMs = 0;
+  const client = await connectToFakePeer(t, (request, response) => {
+    if (request.method === "PUT") restartsAtMs ||= performance.now() + 300;
+    return performance.now() < restartsAtMs ? response.destroy() : forwardRequest(request, response);
+  });
+  await client.update("restarted", increment, { idempotent: true });
+  assert.equal(String((await client.get("self/restarted"))?.value), "1");
 });
 
 test("signs again only if the peer has not sent the superseded record", async (t) => {

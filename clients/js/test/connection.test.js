@@ -6,6 +6,7 @@ import { test } from "node:test";
 
 import { Connection } from "../dist/connection.js";
 import { Deadline } from "../dist/deadline.js";
+import { streamResults } from "../dist/watch.js";
 
 const token = "test token";
 
@@ -65,4 +66,15 @@ test("only a read is repeated if its reused connection closes", async (context) 
   await connection.call(read, new Deadline());
   await connection.call(read, new Deadline());
   await assert.rejects(connection.call(write, new Deadline()), { code: "connection", outcomeUnknown: true });
+});
+
+test("a watch reports a paused peer after one silence", { timeout: 45_000 }, async (context) => {
+  let requestCount = 0;
+  const { connection } = await startServer(context, (_, response) => requestCount++ || response.write('data: "state"\n\n'));
+  const results = streamResults(
+    () => connection.streamEvents(read, context.signal),
+    () => ["outage"],
+    context.signal,
+  );
+  assert.deepEqual([(await results.next()).value, (await results.next()).value], ["state", "outage"]);
 });
