@@ -59,6 +59,9 @@ func TestPreconditionsOfPutsAndDeletions(t *testing.T) {
 	requirePreconditionFailure(t, err)
 	_, err = laptop.Revoke(ctx, key, "a", pollen.IfAbsent())
 	require.NoError(t, err)
+	_, err = laptop.Put(ctx, key, "a", nil, pollen.IfVersion(first.Hash()))
+	require.ErrorIs(t, err, pollen.ErrRevoked)
+	require.NotErrorIs(t, err, pollen.ErrPreconditionFailed)
 	_, err = phone.Put(ctx, key, "a", nil, pollen.IfAbsent())
 	require.ErrorIs(t, err, pollen.ErrRevoked)
 }

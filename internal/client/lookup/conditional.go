@@ -154,6 +154,10 @@ func (w *keyWrite) handleFence(result roundResult) {
 
 // checkCondition reports whether the condition holds for base, and otherwise ends w.
 func (w *keyWrite) checkCondition(base GetResult) bool {
+	if base.Record != nil && base.Record.Kind == record.KindRevocation && !w.last.draft.IsFinal() {
+		w.queue.finishWrite(errWriteRevoked)
+		return false
+	}
 	err := w.last.options.Condition(base)
 	if err != nil {
 		w.failCondition(base.Record, err)
