@@ -17,6 +17,7 @@ import (
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 // watchBound is the time within which a watch delivers the current state or ErrUnavailable.
@@ -221,4 +222,38 @@ func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
 	}
 	smallByteCount, largeByteCount := measureIdleBytes(rosterSize), measureIdleBytes(largeKeyCount)
 	knownbug.ExpectMiss(t, "growth of the idle traffic", float64(largeByteCount)/float64(smallByteCount), 1.5, 4)
+}
+
+// The outage follows the checks, so the watcher does not notice it. One member misses the write, and confirms the old state.
+func TestWatchFindsTheUpdateOfAnOutageBesideALaggingMember(t *testing.T) {
+	const memberCount = 4
+	for laggingIndex := range memberCount {
+		c := static.New(t)
+		members := c.AddMembers(memberCount)
+		proof, missed := c.StartGroup("*", 1, members), c.SignValue("0", 1)
+		writer, watcher := c.AddReader(proof), c.AddReader(proof)
+		latest, isChecked := watchKeys(c, watcher), false
+		for index, p := range members {
+			p.Intercept = func(request *rpc.Request) bool {
+				if subscribe, isSubscribe := request.Message.(*message.Subscribe); isSubscribe {
+					isChecked = isChecked || slices.Contains(subscribe.States, message.WatchedState{Key: missed.Key()})
+				}
+				_, isWrite := request.Message.(*message.Write)
+				return isWrite && index == laggingIndex
+			}
+		}
+		for !isChecked {
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.RunFor(100 * time.Millisecond)
+		lostAt := c.Now()
+		c.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
+			if c.Now() > lostAt+6*time.Second || packet.To != watcher.Address() {
+				c.Deliver(40*time.Millisecond, packet)
+			}
+		})
+		require.NoError(t, c.Write(writer, missed))
+		c.RunFor(watchBound)
+		require.Equal(t, lookup.GetResult{Record: missed}, latest[0], "lagging member %d", laggingIndex)
+	}
 }

@@ -149,7 +149,8 @@ func (w *watch) evaluateResult(result Result, isConfirmed bool) (isAccepted bool
 		w.unconfirmedCount++
 	}
 	delay := w.set.scaleInterval(minPollInterval, pollIntervalPerKey)
-	if isAccepted && version == w.announced {
+	hasTimedOut := result.Listing != nil && result.Listing.IsPartial && len(result.Listing.OverfullTags) == 0
+	if isAccepted && version == w.announced && !hasTimedOut {
 		w.retryCount = 0
 	} else {
 		if !isAccepted && (w.set.relays == nil || !w.set.relays.isDisconnected) {

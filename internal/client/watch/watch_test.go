@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
@@ -37,14 +38,27 @@ func (r *scriptedReader) ReadQuorum(_ keyspace.Key, ignored record.Version, _ bo
 
 func (*scriptedReader) GetReadWindow(keyspace.Key) int            { return 1 }
 func (*scriptedReader) GetMinVersion(keyspace.Key) record.Version { return record.Version{} }
+func (*scriptedReader) Remember(Result, bool)                     {}
 
-func TestOutageDoesNotMakeAWatchIgnoreAWriteInProgress(t *testing.T) {
+// watchScriptedKey returns what a watch on reader delivers within duration.
+func watchScriptedKey(t *testing.T, reader *scriptedReader, duration time.Duration) (delivered []Result) {
 	network := virtual.New(testseed.Get(t, 1))
-	failed, inProgress := Result{Err: routing.ErrUnavailable}, Result{Record: &record.Record{Sequence: 7}}
-	reader := &scriptedReader{env: network.AddHost("watcher", virtual.MakeAddress(0)), results: []Result{failed, failed, inProgress, inProgress}}
+	reader.env = network.AddHost("watcher", virtual.MakeAddress(0))
 	endpoint := transport.New(reader.env, identity.NewKey(identity.Seed{}), [32]byte{}, transport.Options{})
 	router := routing.New(reader.env, endpoint, new(rpc.Mux), new(ring.Network), routing.Options{})
-	NewSet(reader.env, endpoint, [32]byte{}, router, reader).Add(keyspace.Key{}, nil, func(Result) {})
-	network.RunFor(time.Minute)
+	NewSet(reader.env, endpoint, [32]byte{}, router, reader).Add(keyspace.Key{}, nil, func(result Result) { delivered = append(delivered, result) })
+	network.RunFor(duration)
+	return delivered
+}
+
+func TestCompleteListingFollowsAPartialOneWithTheSameItems(t *testing.T) {
+	results := []Result{{Listing: &quorum.Listing{IsPartial: true}}, {Listing: &quorum.Listing{}}}
+	require.Equal(t, results, watchScriptedKey(t, &scriptedReader{results: results}, time.Second))
+}
+
+func TestOutageDoesNotMakeAWatchIgnoreAWriteInProgress(t *testing.T) {
+	failed, inProgress := Result{Err: routing.ErrUnavailable}, Result{Record: &record.Record{Sequence: 7}}
+	reader := &scriptedReader{results: []Result{failed, failed, inProgress, inProgress}}
+	watchScriptedKey(t, reader, time.Minute)
 	require.Equal(t, []uint64{0, 0, 0, 0, 7}, reader.ignoredSequences)
 }

@@ -20,8 +20,10 @@ const (
 	maxKeySubscriptions = 256
 	// writeStoredTimeout is how long a notification waits for the writer's message.WriteStored.
 	writeStoredTimeout = time.Second
-	// notificationTimeout allows about one transmission through each relay.
+	// notificationTimeout allows one transmission through each relay.
 	notificationTimeout = 3 * time.Second
+	// notificationRetryDelay outlasts every outage that a watcher overlooks. After a longer one, it renews all its subscriptions.
+	notificationRetryDelay = 30 * time.Second
 )
 
 // subscription is the lease of one client on one key.
@@ -33,6 +35,8 @@ type subscription struct {
 	// notified is the latest notification, and isNotifying says that it is not acknowledged yet.
 	notified    *message.Notification
 	isNotifying bool
+	// cancelRetry is set from a failed notification to the next acknowledgement.
+	cancelRetry env.Cancel
 }
 
 // watchedKey is a key with at least one subscription.
@@ -102,6 +106,7 @@ func (t *subscriptionTable) remove(removed *subscription) {
 		return
 	}
 	removed.cancelExpiry()
+	removed.cancelRetry.Stop()
 	t.count--
 	t.countByClient[client]--
 	if t.countByClient[client] == 0 {
@@ -188,8 +193,9 @@ func (v *Replica) notifySubscribers(key keyspace.Key, watched *watchedKey) {
 	}
 }
 
-// sendNotification keeps one notification in flight, and drops a subscriber that does not answer. So
-// one Subscribe causes only a few small datagrams to an address that does not want them.
+// sendNotification keeps one notification in flight, and drops a subscriber that answers neither it nor one retry. So one
+// Subscribe causes only a few small datagrams to an address that does not want them. Without the retry, a short outage
+// would end all subscriptions of a watcher, whose next check could reach a member that has missed the write.
 func (v *Replica) sendNotification(watched *watchedKey, s *subscription) {
 	if s.isNotifying || s.notified == watched.current {
 		return
@@ -202,12 +208,25 @@ func (v *Replica) sendNotification(watched *watchedKey, s *subscription) {
 	}
 	s.notified, s.isNotifying = watched.current, true
 	options := rpc.CallOptions{Timeout: notificationTimeout, OnBehalfOf: s.request, IsNamedByRequester: true}
+	transmissionCount := 1
+	options.PostponesRetry = func() bool {
+		transmissionCount++
+		return transmissionCount > message.MaxNotificationRelays
+	}
 	v.transport.Call(subscriber, s.notified, options, func(_ message.Message, err error) {
-		s.isNotifying = false
-		if err != nil {
-			v.subscriptions.remove(s)
-		} else {
+		switch {
+		case v.subscriptions.find(s.key, s.request.From) != s:
+			// The lease has ended, or a renewal has compared the states.
+		case err == nil:
+			s.isNotifying, s.cancelRetry = false, nil
 			v.sendNotification(watched, s)
+		case s.cancelRetry == nil:
+			s.cancelRetry = v.env.After(notificationRetryDelay, func() {
+				s.isNotifying, s.notified = false, nil
+				v.sendNotification(watched, s)
+			})
+		default:
+			v.subscriptions.remove(s)
 		}
 	})
 }
