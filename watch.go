@@ -130,19 +130,20 @@ func (w *Watcher) stopWatches(addresses []Address) {
 type resultQueue[T any] struct {
 	isSameAddress func(a, b T) bool
 	changed       chan struct{}
-	// discarded passes the filters of discard to drain, which closes drained when it ends.
-	discarded chan func(T) bool
+	// discarded makes drain offer the current first result. It closes drained when it ends.
+	discarded chan struct{}
 	drained   chan struct{}
 
 	mutex    sync.Mutex
 	capacity int
-	pending  []T
+	// pending keeps each result until the receiver has it, so that a newer one can replace it.
+	pending []*T
 }
 
 func newResultQueue[T any](capacity int, isSameAddress func(a, b T) bool) *resultQueue[T] {
 	return &resultQueue[T]{
 		capacity: capacity, isSameAddress: isSameAddress, changed: make(chan struct{}, 1),
-		discarded: make(chan func(T) bool), drained: make(chan struct{}),
+		discarded: make(chan struct{}), drained: make(chan struct{}),
 	}
 }
 
@@ -165,9 +166,9 @@ func (q *resultQueue[T]) push(result T) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.pending) >= q.capacity {
-		q.pending = slices.DeleteFunc(q.pending, func(older T) bool { return q.isSameAddress(older, result) })
+		q.pending = slices.DeleteFunc(q.pending, func(older *T) bool { return q.isSameAddress(*older, result) })
 	}
-	q.pending = append(q.pending, result)
+	q.pending = append(q.pending, &result)
 	select {
 	case q.changed <- struct{}{}:
 	default:
@@ -183,44 +184,43 @@ func (q *resultQueue[T]) setCapacity(capacity int) {
 // discard deletes the results that match, including one that drain is about to send.
 func (q *resultQueue[T]) discard(matches func(T) bool) {
 	q.mutex.Lock()
-	q.pending = slices.DeleteFunc(q.pending, matches)
+	q.pending = slices.DeleteFunc(q.pending, func(result *T) bool { return matches(*result) })
 	q.mutex.Unlock()
 	select {
-	case q.discarded <- matches:
+	case q.discarded <- struct{}{}:
 	case <-q.drained:
 	}
 }
 
-func (q *resultQueue[T]) pop() (result T, found bool) {
+// getFirst removes delivered unless it was replaced, and returns the first remaining result, or nil.
+func (q *resultQueue[T]) getFirst(delivered *T) *T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.pending) == 0 {
-		return result, false
+	if len(q.pending) > 0 && q.pending[0] == delivered {
+		q.pending[0], q.pending = nil, q.pending[1:]
 	}
-	result, q.pending = q.pending[0], q.pending[1:]
-	return result, true
+	if len(q.pending) == 0 {
+		return nil
+	}
+	return q.pending[0]
 }
 
 // drain sends the queued results to receiver until ctx ends or stopped is closed.
 func (q *resultQueue[T]) drain(ctx context.Context, stopped <-chan struct{}, receiver chan<- T) {
 	defer close(q.drained)
-	var result T
-	var found bool
+	var delivered *T
 	for {
-		if !found {
-			result, found = q.pop()
-		}
 		var output chan<- T
-		var changed <-chan struct{} = q.changed
-		if found {
-			output, changed = receiver, nil
+		var result T
+		first := q.getFirst(delivered)
+		if first != nil {
+			output, result = receiver, *first
 		}
 		select {
 		case output <- result:
-			found = false
-		case matches := <-q.discarded:
-			found = found && !matches(result)
-		case <-changed:
+			delivered = first
+		case <-q.discarded:
+		case <-q.changed:
 		case <-ctx.Done():
 			return
 		case <-stopped:
