@@ -23,8 +23,10 @@ type device struct {
 	key     *pollen.Key
 	account pollen.Owner
 	// secret is shared by the user's devices when they are paired, and replaced when one is lost.
-	secret   secret.Secret
-	contacts map[pollen.Owner]contact
+	secret secret.Secret
+	// oldSecrets open the earlier inboxes, which can hold unread messages, and get more from senders with an old profile.
+	oldSecrets []secret.Secret
+	contacts   map[pollen.Owner]contact
 }
 
 // profile is the only record in the clear. It tells senders where to write, and how to encrypt.
@@ -49,7 +51,9 @@ type message struct {
 	FileKey secret.Secret       `json:",omitzero"`
 }
 
-func (d *device) getInboxKey() *pollen.Key { return pollen.NewKeyFromSeed(d.secret.Derive("inbox")) }
+func deriveInboxKey(s secret.Secret) *pollen.Key { return pollen.NewKeyFromSeed(s.Derive("inbox")) }
+
+func (d *device) getInboxKey() *pollen.Key { return deriveInboxKey(d.secret) }
 
 func (d *device) getInbox() pollen.Address {
 	return pollen.Address{Owner: d.getInboxKey().Owner(), Name: inboxName}
@@ -57,11 +61,15 @@ func (d *device) getInbox() pollen.Address {
 
 // replaceSecret sets up a new account, or one that has revoked a device. It rewrites every name that the thief could have.
 func (d *device) replaceSecret(ctx context.Context) error {
-	d.secret = secret.Generate()
-	err := d.client.CreateInbox(ctx, d.getInboxKey(), inboxName)
+	next := secret.Generate()
+	err := d.client.CreateInbox(ctx, deriveInboxKey(next), inboxName)
 	if err != nil {
 		return err
 	}
+	if d.secret != (secret.Secret{}) {
+		d.oldSecrets = append(d.oldSecrets, d.secret)
+	}
+	d.secret = next
 	public, _ := json.Marshal(profile{d.getInbox(), d.secret.PublicKey()})
 	contacts, _ := d.secret.EncryptJSON(d.contacts)
 	_, profileErr := d.client.Put(ctx, d.key, "profile", public, pollen.InAccount(d.account))
@@ -121,9 +129,16 @@ func (d *device) send(ctx context.Context, to pollen.Owner, m message) error {
 }
 
 // receive passes each waiting message to show, at least once. One that fails stays, and does not delay the others.
-func (d *device) receive(ctx context.Context, show func(message) error) error {
-	return d.client.ReceiveEntries(ctx, d.getInboxKey(), inboxName, func(entry pollen.Entry) error {
-		err := d.showEntry(ctx, entry, show)
+func (d *device) receive(ctx context.Context, show func(message) error) (err error) {
+	for _, s := range append(slices.Clip(d.oldSecrets), d.secret) {
+		err = errors.Join(err, d.receiveInbox(ctx, s, show))
+	}
+	return err
+}
+
+func (d *device) receiveInbox(ctx context.Context, s secret.Secret, show func(message) error) error {
+	return d.client.ReceiveEntries(ctx, deriveInboxKey(s), inboxName, func(entry pollen.Entry) error {
+		err := d.showEntry(ctx, s, entry, show)
 		// Neither a missing account nor an expired file would be found later.
 		if errors.Is(err, pollen.ErrNotFound) {
 			return nil
@@ -133,9 +148,9 @@ func (d *device) receive(ctx context.Context, show func(message) error) error {
 }
 
 // showEntry skips a message that no current device of its account has sent.
-func (d *device) showEntry(ctx context.Context, entry pollen.Entry, show func(message) error) error {
+func (d *device) showEntry(ctx context.Context, s secret.Secret, entry pollen.Entry, show func(message) error) error {
 	var m message
-	plaintext, err := d.secret.Open(entry)
+	plaintext, err := s.Open(entry)
 	isReadable := err == nil && json.Unmarshal(plaintext, &m) == nil && m.From.IsAccount()
 	if !isReadable {
 		return nil
@@ -155,8 +170,11 @@ func (d *device) publishPresence(ctx context.Context, state string) error {
 
 // readPresence interprets a result of Get or Watch for the name "presence" of a contact.
 func (d *device) readPresence(result pollen.Result) (state string) {
-	if result.Err != nil || d.contacts[result.Address.Owner].PresenceKey.DecryptJSON(result.Record.Value, &state) != nil {
+	if errors.Is(result.Err, pollen.ErrNotFound) {
 		return "offline"
+	}
+	if result.Err != nil || d.contacts[result.Address.Owner].PresenceKey.DecryptJSON(result.Record.Value, &state) != nil {
+		return "unknown"
 	}
 	return state
 }

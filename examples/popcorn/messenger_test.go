@@ -23,3 +23,27 @@ func TestMessageWithAMissingFileDoesNotBlockTheInbox(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+func TestUnreadMessagesOutlastNewSecrets(t *testing.T) {
+	slowtest.Skip(t)
+	ctx, s := t.Context(), &story{network: pollentest.New(t, pollentest.Options{PeerCount: 1}), aliceRoot: pollen.GenerateKey()}
+	require.NoError(t, s.createAccounts(ctx))
+	expected := []string{"first", "second"}
+	for _, text := range expected {
+		require.NoError(t, s.bob.send(ctx, s.phone.account, message{Text: text}))
+		require.NoError(t, s.phone.replaceSecret(ctx))
+	}
+	var received []string
+	for range 2 {
+		require.NoError(t, s.phone.receive(ctx, func(m message) error {
+			received = append(received, m.Text)
+			return nil
+		}))
+	}
+	require.Equal(t, expected, received)
+}
+
+func TestUnavailablePresenceIsNotOffline(t *testing.T) {
+	require.Equal(t, "unknown", new(device).readPresence(pollen.Result{Err: pollen.ErrUnavailable}))
+	require.Equal(t, "offline", new(device).readPresence(pollen.Result{Err: pollen.ErrExpired}))
+}
