@@ -13,8 +13,12 @@ import (
 )
 
 const (
-	// stallTimeout is the time without a new record or a further merged member that ends a stage.
+	// stallTimeout is the time without a new record, a further merged member or a part of a listing that ends a stage.
 	stallTimeout = 20 * time.Second
+	// durationPerListedEntry is the time that a listing earns with each entry, at about 3 KB/s. A listing cannot be verified,
+	// so only the entries that are stored and maxListedCount others count. One comparison ends after half as many.
+	durationPerListedEntry = 25 * time.Millisecond
+	maxListedCount         = 1 << 16
 	// remainderTimeout is the time for which new records count as progress once Config.MinPromises members are merged.
 	// A colluder can sign records without end, and honest members then have few left to supply.
 	remainderTimeout = 5 * time.Minute
@@ -52,9 +56,10 @@ type read struct {
 	merged ring.Slots
 	// belowMinimumAt is the latest check at which merged had fewer than Config.MinPromises members.
 	belowMinimumAt time.Duration
-	// digest is that of the records at the latest check, and progressAt the time of the latest progress.
+	// digest is that of the records at the latest check, and progressAt the time of the latest progress. listedAt is the
+	// time of the latest part of a listing that counts.
 	digest                   store.Digest
-	progressAt               time.Duration
+	progressAt, listedAt     time.Duration
 	cancelStage, cancelCheck env.Cancel
 }
 
@@ -91,7 +96,7 @@ func (r *read) startStage(next stage) {
 		Sources: config, Excluded: config.AllSlots() &^ slots, Prefix: prefix,
 		BuildScope: func() statesync.Scope { return r.source.Scope },
 		Threshold:  threshold, SpareCount: slots.Count() - threshold, Grace: spareTimeout,
-		IsUnlimited: next == stageMergeAll, OnMerged: r.recordMerged,
+		IsUnlimited: next == stageMergeAll, OnMerged: r.recordMerged, OnListed: r.recordListed,
 	}, nil, map[keyspace.Key]int{})
 }
 
@@ -140,6 +145,15 @@ func (r *read) recordMerged(merged ring.Slots) {
 	}
 }
 
+// recordListed keeps the stage running for a member that has listed listedCount entries fast enough.
+func (r *read) recordListed(listedCount int) {
+	storedCount, _ := r.sync.Store.Usage(r.prefix)
+	now, earned := r.client.env.Now(), time.Duration(min(listedCount, int(storedCount)+maxListedCount))*durationPerListedEntry
+	if now-r.progressAt < stallTimeout+earned && now-r.belowMinimumAt < remainderTimeout {
+		r.listedAt = now
+	}
+}
+
 func (r *read) checkStage() {
 	now, digest, source := r.client.env.Now(), r.sync.Store.Digest(r.prefix), r.getSource()
 	if r.merged.Count() < r.source.Config.MinPromises() {
@@ -154,7 +168,7 @@ func (r *read) checkStage() {
 		if r.stage != stageCopy {
 			r.startStage(stageMergeQuorum)
 		}
-	case now-r.progressAt < overload.ExtendTimeout(r.client.node.Transport, stallTimeout, overload.Fallback):
+	case now-max(r.progressAt, r.listedAt) < overload.ExtendTimeout(r.client.node.Transport, stallTimeout, overload.Fallback):
 	case r.stage == stageMergeAll:
 		r.finish()
 	default:

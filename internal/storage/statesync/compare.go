@@ -54,6 +54,8 @@ type Comparison struct {
 	SelectPart func(keyspace.Prefix) bool
 	// OnFirstReply, if set, runs at the first reply of the source.
 	OnFirstReply func()
+	// OnListed, if set, receives after each valid reply the number of entries, fingerprints and symbols so far.
+	OnListed func(listedCount int)
 }
 
 // Difference is the result of a comparison. With ErrWorkLimit it covers a part of the prefix.
@@ -89,6 +91,7 @@ type comparison struct {
 	divided                  []keyspace.Prefix
 	isSecondPass             bool
 	subtreeCount, newerCount int
+	listedCount              int
 	difference               Difference
 	onDone                   func(Difference, error)
 	cancelCall, cancelTimer  env.Cancel
@@ -131,6 +134,13 @@ func (c *comparison) requestSummary() {
 	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, options, func(summary *message.Summary, err error) {
 		if err == nil {
 			err = c.handleSummary(request.Subtrees, summary)
+		}
+		if err == nil && c.OnListed != nil {
+			c.listedCount += len(summary.Symbols)
+			for _, subtree := range summary.Subtrees {
+				c.listedCount += len(subtree.Children) + len(subtree.Entries)
+			}
+			c.OnListed(c.listedCount)
 		}
 		if err == nil && c.isStepDone() && c.UsesSketch && !c.IsApproximate {
 			c.verifySketch(summary.Digest)

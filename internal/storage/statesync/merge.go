@@ -64,6 +64,8 @@ type Merge struct {
 	IsApproximate bool
 	// OnCompared, if set, receives the result of each complete comparison.
 	OnCompared func(slot int, difference Difference)
+	// OnListed is as in Comparison, for each source.
+	OnListed func(listedCount int)
 	// OnMerged, if set, receives after each step the sources whose records are all stored.
 	OnMerged func(merged ring.Slots)
 }
@@ -132,7 +134,7 @@ func (j *merge) compareSource(slot int) {
 	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
 	comparison := Comparison{
 		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix,
-		UsesSketch: true, IsApproximate: j.IsApproximate, IsOpenEnded: true,
+		UsesSketch: true, IsApproximate: j.IsApproximate, IsOpenEnded: true, OnListed: j.OnListed,
 		// The merge may have no other source to turn to, so the first timeout is a long one.
 		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
 	}
