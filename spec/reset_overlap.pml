@@ -5,6 +5,8 @@
  *
  * Before a loader opens its group, it commits: a quorum of the sealed members store that group as their successor. A member
  * that has the second reset refuses the commit of the first. A sealed member deletes its records once the range serves.
+ * If the old members are gone, the first loader instead marks its reset in the list, which the supervisors refuse once they
+ * hold the second. Those members may return for the second loader, which then needs the marked reset's group.
  *
  * Checked: when the second group opens, it has every saved write, and the first can neither answer nor save another.
  */
@@ -18,7 +20,7 @@ byte old_reset[HONEST];
 bool has_committed[HONEST], has_released[HONEST], is_first_sealed[HONEST];
 bool supplied_first[HONEST], supplied_second[HONEST], first_supplied_second[HONEST];
 byte saved_version = 1, first_export, second_export;
-bool is_first_exported, is_first_open, is_first_named;
+bool is_first_exported, is_first_open, is_first_named, is_first_forced, is_second_published;
 
 #define COUNT(f) (f[0] + f[1] + f[2] + 1)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
@@ -30,7 +32,12 @@ bool is_first_exported, is_first_open, is_first_named;
 #ifdef WEAK_NO_COMMIT
 #define IS_COMMITTED true
 #else
-#define IS_COMMITTED (COUNT(has_committed) >= QUORUM)
+#define IS_COMMITTED (COUNT(has_committed) >= QUORUM || is_first_forced)
+#endif
+#ifdef WEAK_FORCED_OPEN_UNMARKED
+#define LACKS_MARKED_GROUP false
+#else
+#define LACKS_MARKED_GROUP (is_first_forced && !is_first_named)
 #endif
 #ifdef WEAK_COMMIT_AFTER_LATER_RESET
 #define MAY_COMMIT(m) (old_reset[m] >= 1)
@@ -50,7 +57,7 @@ bool is_first_exported, is_first_open, is_first_named;
 #endif
 
 #define MEMBERS(m) \
-	:: d_step { old_reset[m] < 2 -> old_reset[m]++ } \
+	:: d_step { old_reset[m] < 2 -> old_reset[m]++; is_second_published = is_second_published || old_reset[m] == 2 } \
 	:: d_step { !is_first_exported && old_reset[m] == 1 && !has_released[m] -> \
 		supplied_first[m] = true; first_export = MAX(first_export, old_version[m]) } \
 	:: d_step { is_first_exported && !is_first_sealed[m] -> first_version[m] = MAX(first_version[m], first_export) } \
@@ -69,12 +76,14 @@ active proctype range() {
 end:	do
 	MEMBERS(0) MEMBERS(1) MEMBERS(2)
 	:: d_step { COUNT(supplied_first) >= QUORUM -> is_first_exported = true }
+	:: d_step { IS_FIRST_LOADED && !is_second_published -> is_first_forced = true }
 	:: d_step { IS_FIRST_LOADED && IS_COMMITTED -> is_first_open = true }
 	:: d_step { HOLDER_COUNT(2) >= QUORUM -> saved_version = 2 }
 	/* A colluder can name the first group at any time, because its proof is public. */
 	:: d_step { is_first_named = true }
 	/* Once true, this stays true unless the first group opens, so it also checks all that happens after the second opens. */
-	:: d_step { (!NEEDS_OLD_GROUP || COUNT(supplied_second) >= QUORUM) && (!is_first_named || COUNT(first_supplied_second) >= QUORUM) ->
+	:: d_step { !LACKS_MARKED_GROUP && (!NEEDS_OLD_GROUP || COUNT(supplied_second) >= QUORUM) &&
+		(!is_first_named || COUNT(first_supplied_second) >= QUORUM) ->
 #ifdef WITNESS_ABANDONED_RESET
 		assert(is_first_named || !is_first_exported);
 #endif

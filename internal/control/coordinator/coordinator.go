@@ -108,6 +108,7 @@ type Supervisor struct {
 	anchors []*ring.Config
 	// sampledResets holds the ranges for which sampleFirstConfig runs.
 	sampledResets map[keyspace.Prefix]bool
+	resetChecks   resetChecks
 	// confirming holds, by sender, the configurations for which confirmByMembers runs.
 	confirming map[identity.ID]ring.Hash
 	genesis    genesis

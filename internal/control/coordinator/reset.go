@@ -59,7 +59,9 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 	started, _ := s.groups.findOverlapping(m.Prefix)
 	switch {
 	case m.Step == message.ResetCheckReady:
-		request.Reply(s.checkReadyForReset(m.Prefix))
+		s.checkReadyForReset(request, m.Prefix)
+	case m.Step == message.ResetProbeGroup:
+		s.probeGroupForReset(request, started)
 	case m.Step == message.ResetCheckSuccessors:
 		request.Reply(s.checkSuccessors(m.Prefix))
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
@@ -70,7 +72,7 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 	case m.Step == message.ResetSample && len(started) > 0:
 		finish(nil, fmt.Errorf("the reset has already started %s", started[0].ref))
 	case m.Step == message.ResetProbe && m.Draft != nil:
-		reset.Probe(s.Transport, m.Draft, m.Source, func(result message.ResetProbeResult) {
+		reset.Probe(s.env, s.Transport, s.network.Timing, m.Draft, m.Source, func(result message.ResetProbeResult) {
 			request.Reply(&message.ResetReply{Probe: result})
 		})
 	case m.Step == message.ResetSample || m.Step == message.ResetSampleWitnesses:
@@ -79,17 +81,6 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		proof, err := s.startFirstConfig(m.Draft)
 		finish(&message.ResetReply{Proofs: []*ring.Proof{proof}}, err)
 	}
-}
-
-// checkReadyForReset refuses while a new group of prefix could not be sampled, or would get no write lease.
-func (s *Supervisor) checkReadyForReset(prefix keyspace.Prefix) *message.ResetReply {
-	switch isPartial := prefix.Length > 0; {
-	case !s.maySampleForReset(isPartial):
-		return &message.ResetReply{Refusal: errRefilling.Error()}
-	case isPartial && s.relearning != nil:
-		return &message.ResetReply{Refusal: "it is still relearning the resets after a restore"}
-	}
-	return &message.ResetReply{}
 }
 
 func (s *Supervisor) listSealed(prefix keyspace.Prefix) *message.ResetReply {
@@ -140,7 +131,8 @@ func (s *Supervisor) sampleFirstConfig(prefix keyspace.Prefix, onDone func(*ring
 
 // prepareResetSample reports whether the registry is complete enough for the groups of the latest reset.
 func (s *Supervisor) prepareResetSample() bool {
-	hasServingGroup := slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < s.network.Resets.GetLastNumber() })
+	latest := s.network.Resets.FindLatest(keyspace.Prefix{})
+	hasServingGroup := latest != nil && slices.ContainsFunc(s.groups, func(g *group) bool { return g.ref.ResetNumber() < latest.Number })
 	if !s.maySampleForReset(hasServingGroup) {
 		return false
 	}
@@ -167,25 +159,34 @@ func (s *Supervisor) draftFirstConfig(prefix keyspace.Prefix, drawn sample) (*ri
 	config.Era, config.KeptEraCount = listed.Era, listed.KeptEraCount
 	config.Generation = s.network.Resets.FindLatest(prefix).GetFirstGeneration()
 	config.SetLoading(true)
-	// A ring of one group shrinks as far as in a handoff. Any other group is as large as its predecessor, or as one of
-	// genesis.
-	minSize, minSuccessorSize := s.network.GenesisPeers, 1
 	for _, known := range s.listKnownConfigs(prefix) {
-		config.Epoch, minSize = max(config.Epoch, known.Epoch+1), max(minSize, known.Size())
-		minSuccessorSize = max(minSuccessorSize, s.network.GetMinSuccessorSize(known))
+		config.Epoch = max(config.Epoch, known.Epoch+1)
 		if extraCount := int(known.Prefix.Length) - int(prefix.Length); extraCount >= 0 {
 			// The group can merge with its sibling only if it has the same splits.
 			config.SplitEpochs = known.SplitEpochs[:max(0, len(known.SplitEpochs)-extraCount)]
 		}
 	}
+	if err := s.checkFirstSize(prefix, config.Size()); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// checkFirstSize fails if size members are too few for a first configuration of prefix. A ring of one group shrinks as far
+// as in a handoff. Any other group is as large as its predecessor, or as one of genesis.
+func (s *Supervisor) checkFirstSize(prefix keyspace.Prefix, size int) error {
+	minSize, minSuccessorSize := s.network.GenesisPeers, 1
+	for _, known := range s.listKnownConfigs(prefix) {
+		minSize, minSuccessorSize = max(minSize, known.Size()), max(minSuccessorSize, s.network.GetMinSuccessorSize(known))
+	}
 	minSize = min(minSize, s.network.GroupSize)
 	if prefix.Length == 0 {
 		minSize = minSuccessorSize
 	}
-	if config.Size() < minSize {
-		return nil, fmt.Errorf("%w: %d answered, and the group of %s needs %d", ErrTooFewPeers, config.Size(), prefix, minSize)
+	if size < minSize {
+		return fmt.Errorf("%w: %d answered, and the group of %s needs %d", ErrTooFewPeers, size, prefix, minSize)
 	}
-	return config, nil
+	return nil
 }
 
 // startFirstConfig countersigns draft, and tells its members once that is durable.

@@ -31,7 +31,16 @@ const (
 var callOptions = rpc.CallOptions{Timeout: callTimeout}
 
 // slowSteps are those in which the supervisor waits for peers.
-var slowSteps = []message.ResetStep{message.ResetSample, message.ResetSampleWitnesses, message.ResetProbe}
+var slowSteps = []message.ResetStep{
+	message.ResetSample, message.ResetSampleWitnesses, message.ResetProbe, message.ResetCheckReady, message.ResetProbeGroup,
+}
+
+func getTimeout(step message.ResetStep) time.Duration {
+	if slices.Contains(slowSteps, step) {
+		return slowStepTimeout
+	}
+	return callTimeout
+}
 
 // ErrRefused says that the supervisor has declined a step.
 var ErrRefused = errors.New("the supervisor refuses")
@@ -179,11 +188,7 @@ func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*mes
 }
 
 func (d *Driver) sendStep(supervisor ring.Contact, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
-	timeout := callTimeout
-	if slices.Contains(slowSteps, request.Step) {
-		timeout = slowStepTimeout
-	}
-	callInformed(d, supervisor, request, timeout, func(reply *message.ResetReply, err error) {
+	callInformed(d, supervisor, request, getTimeout(request.Step), func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
 			refusal := fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
 			err = errors.Join(refusal, d.CheckCurrent(request.Prefix), d.conflict)
@@ -207,7 +212,8 @@ func (d *Driver) CheckSuccessors(prefix keyspace.Prefix, onDone func(error)) {
 }
 
 func (d *Driver) sendCheck(supervisor ring.Contact, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
-	rpc.Call(d.transport, supervisor, request, callOptions, func(reply *message.ResetReply, err error) {
+	options := rpc.CallOptions{Timeout: getTimeout(request.Step)}
+	rpc.Call(d.transport, supervisor, request, options, func(reply *message.ResetReply, err error) {
 		if err == nil && reply.Refusal != "" {
 			err = fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
 		} else if err != nil {

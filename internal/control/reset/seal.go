@@ -16,6 +16,9 @@ type Source struct {
 	Sealed ring.Slots
 	// Declined are the members that have answered, but may lack their records.
 	Declined ring.Slots
+	// IsOutdated is set if a proven configuration shows that Config has handed the range over. Its members may still
+	// hold records that no later group can supply.
+	IsOutdated bool
 }
 
 // Sources are the configurations from which the loader must read a range. With a quorum of sealed members in each,
@@ -62,14 +65,20 @@ func (d *Driver) Seal(prefix keyspace.Prefix, starts []*ring.Proof, onDone func(
 }
 
 // addStarts adds the starts that count. A loading group opens only after the members before it have stored its first
-// configuration, so it counts once they have named that. All members of that one may have left since.
+// configuration, so it counts once they have named that, or if another loader may have forced it open. All members of
+// the first configuration may have left since.
 func (s *search) addStarts() {
 	for _, start := range s.starts {
 		isSameReset := func(c *candidate) bool { return c.Config.ResetNumber() == start.Config().ResetNumber() }
-		if !start.Config().IsLoading() || slices.ContainsFunc(s.candidates, isSameReset) {
+		if !start.Config().IsLoading() || slices.ContainsFunc(s.candidates, isSameReset) || s.isForcedByOther(start.Config()) {
 			s.addCandidate(message.DescribeProof(start))
 		}
 	}
+}
+
+func (s *search) isForcedByOther(config *ring.Config) bool {
+	isOwn := func(r ring.Reset) bool { return r.Number == config.ResetNumber() && r.LoaderKey == s.key.ID() }
+	return s.network.Resets.IsForcedOpen(config.ResetNumber()) && !slices.ContainsFunc(s.network.Resets.GetResets(), isOwn)
 }
 
 // addCandidate merges a verified description into the candidates, unless it is of another range or of the loader's own
@@ -121,6 +130,29 @@ func (s *search) isReplaced(c *candidate) bool {
 		}
 	}
 	return s.restrictToRange(c.Config).IsCoveredBy(taken)
+}
+
+// isOutdated reports whether proven configurations that do not take over from c have succeeded it in the range. A lost
+// group cannot show its activation, so an outdated route or a returning peer would otherwise bind it to any ancestor.
+func (s *search) isOutdated(c *candidate) bool {
+	var taken []keyspace.Prefix
+	hash := c.Config.Hash()
+	for _, other := range s.candidates {
+		isLater := other.Proof != nil && other.Config.Supersedes(c.Config.Ref) && !other.Config.IsLoading()
+		if isLater && !slices.Contains(other.Config.Predecessors, hash) {
+			taken = append(taken, other.Config.Prefix)
+		}
+	}
+	return s.restrictToRange(c.Config).IsCoveredBy(taken)
+}
+
+// findBoundPrefix returns the range of config, or its parent during a merge. A later era of the sibling ends a merge.
+func (s *search) findBoundPrefix(config *ring.Config) keyspace.Prefix {
+	isMerging := config.MergePrepared || config.Origin == ring.OriginMergeRelease
+	if isMerging && s.network.Resets.GetEra(config.Prefix.Sibling()) <= config.Era {
+		return config.Prefix.Parent()
+	}
+	return config.Prefix
 }
 
 // pollNext polls the newest candidate that is left, whose activation may spare the older ones.
@@ -251,11 +283,8 @@ func (s *search) buildSources() Sources {
 	var held []keyspace.Prefix
 	for _, c := range slices.DeleteFunc(slices.Clone(s.candidates), s.isReplaced) {
 		s.findPredecessors(c)
-		required := c.Config.Prefix
-		if c.Config.MergePrepared || c.Config.Origin == ring.OriginMergeRelease {
-			required = required.Parent()
-		}
-		if required.Covers(sources.RequiredPrefix) {
+		isOutdated := s.isOutdated(c)
+		if required := s.findBoundPrefix(c.Config); !isOutdated && required.Covers(sources.RequiredPrefix) {
 			sources.RequiredPrefix = required
 		}
 		if !c.Config.IsLoading() {
@@ -265,7 +294,7 @@ func (s *search) buildSources() Sources {
 			sources.Proofs = append(sources.Proofs, c.Proof)
 		}
 		sources.IsComplete = sources.IsComplete && (c.isActive || c.IsComplete())
-		sources.Groups = append(sources.Groups, Source{c.Config, c.sealed, c.declined})
+		sources.Groups = append(sources.Groups, Source{c.Config, c.sealed, c.declined, isOutdated})
 	}
 	sources.IsComplete = sources.IsComplete && s.prefix.IsCoveredBy(held)
 	return sources

@@ -105,6 +105,9 @@ const (
 	ResetSampleWitnesses
 	// ResetProbe asks the supervisor to ping the members of Draft and of Source.
 	ResetProbe
+	// ResetProbeGroup asks the supervisor to ping the first group of Prefix, if it knows one. Anyone may ask. The reply
+	// has that group as its Draft.
+	ResetProbeGroup
 )
 
 // ResetRequest asks the supervisor for its part in a reset. The reply is a ResetReply.

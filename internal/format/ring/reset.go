@@ -57,7 +57,7 @@ type Reset struct {
 	Number uint32
 	// LoaderKey is the identity of the process that starts, loads and opens the new groups.
 	LoaderKey identity.ID
-	// Ranges are disjoint.
+	// Ranges are disjoint. An entry without any is the result of AppendForcedOpen.
 	Ranges []ResetRange
 }
 
@@ -246,7 +246,11 @@ func (l *ResetList) Append(
 		return nil, err
 	}
 	number := max(l.GetLastNumber()+1, uint32(min(max(0, now.Unix()), maxClockResetNumber)))
-	next := &ResetList{Resets: append(slices.Clip(l.GetResets()), Reset{number, loaderKey, slices.Clone(ranges)})}
+	return l.appendEntry(networkID, rootKey, Reset{number, loaderKey, slices.Clone(ranges)})
+}
+
+func (l *ResetList) appendEntry(networkID [32]byte, rootKey *identity.Key, entry Reset) (*ResetList, error) {
+	next := &ResetList{Resets: append(slices.Clip(l.GetResets()), entry)}
 	if size := len(wire.Encode(next)); size > MaxResetListSize {
 		return nil, fmt.Errorf("the list of %d resets would take %d bytes, limit is %d",
 			len(next.Resets), size, MaxResetListSize)

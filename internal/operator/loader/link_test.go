@@ -31,24 +31,45 @@ func TestResetReadsAndLoadsMembersBehindNAT(t *testing.T) {
 	o.RequireAllSaved()
 }
 
-// The uplink queues a second of datagrams, and drops the rest. One full batch to all members takes longer than that.
+// limitUplinks gives the selected hosts uplinks that queue a second of datagrams, and drop the rest.
+func (o *operator) limitUplinks(bytesPerSecond time.Duration, isSelected func(*virtual.Host) bool) {
+	idleAt := map[*virtual.Host]time.Duration{}
+	o.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+		queueDelay := time.Duration(0)
+		if isSelected(sender) {
+			if idleAt[sender]-o.Now() > time.Second {
+				return
+			}
+			idleAt[sender] = max(idleAt[sender], o.Now()) + time.Duration(len(packet.Payload))*time.Second/bytesPerSecond
+			queueDelay = idleAt[sender] - o.Now()
+		}
+		o.Deliver(virtual.DefaultDelay+queueDelay, packet)
+	})
+}
+
+// The list of keys alone takes each survivor about a minute.
+func TestRollbackReadsSurvivorsOnSlowUplinks(t *testing.T) {
+	slowtest.Skip(t)
+	const bytesPerSecond, recordCount = 8000, 10_000
+	o := startOperator(t, 3*groupSize, 0)
+	request, members := buildRestore(o.exportNetwork()), o.listMembers(0)
+	cluster.CrashPeers(members[2:])
+	o.StoreRecords(members[:2], recordCount, 1)
+	o.runAtStep(loader.StepSeal, func() {
+		o.limitUplinks(bytesPerSecond, func(sender *virtual.Host) bool { return sender == members[0].Host || sender == members[1].Host })
+	})
+	o.requireReset(request, loader.OutcomeRollback)
+	require.EqualValues(t, 2, o.results[0].MemberCount)
+	require.Greater(t, o.results[0].RecordCount, uint64(recordCount))
+}
+
+// One full batch to all members takes longer than the uplink queues.
 func TestLoadAdaptsToASlowUplink(t *testing.T) {
 	slowtest.Skip(t)
 	const bytesPerSecond, recordCount, valueSize = 100_000, 300, 2000
 	o := startOperator(t, 2*groupSize, 0)
 	o.StoreRecords(o.Peers, recordCount, valueSize)
-	var idleAt time.Duration
-	o.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
-		queueDelay := time.Duration(0)
-		if sender == o.host {
-			if idleAt-o.Now() > time.Second {
-				return
-			}
-			idleAt = max(idleAt, o.Now()) + time.Duration(len(packet.Payload))*time.Second/bytesPerSecond
-			queueDelay = idleAt - o.Now()
-		}
-		o.Deliver(virtual.DefaultDelay+queueDelay, packet)
-	})
+	o.limitUplinks(bytesPerSecond, func(sender *virtual.Host) bool { return sender == o.host })
 	startedAt := o.Now()
 	o.requireReset(loader.Request{Prefixes: wholeRing}, loader.OutcomeComplete)
 	minDuration := groupSize * recordCount * valueSize * time.Second / bytesPerSecond

@@ -7,10 +7,11 @@
 //
 // A run has one round for each reset. A second follows if the sealed members show that a range is wider or in a later
 // era than planned, if a new group fails or a neighbour stalls, and to discard records. So an era ends only after the
-// sealed members have had their whole time to answer.
+// sealed members have had their whole time to answer. chooseOutcome decides what a range may lose.
 package loader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -136,6 +137,10 @@ type loader struct {
 	errs     []error
 	// nextRanges are those of the next round.
 	nextRanges []plannedRange
+	// discarded are the ranges of the round whose members were silent. isSilenceOutdated is set if another range has
+	// delayed the round since.
+	discarded         []plannedRange
+	isSilenceOutdated bool
 }
 
 // Start runs a reset, or resumes the one in the Workspace. onDone runs once, also with the results of a run that has
@@ -154,10 +159,12 @@ func Start(options Options, onDone func([]Result, error)) {
 func (l *loader) beginRun(known *ring.ResetList, conflicting []keyspace.Prefix) {
 	isLatest := func(r plannedRange) bool { return known.IsLoader(l.LoaderKey.ID(), r.prefix) }
 	isUnfinished := slices.ContainsFunc(l.plan.ranges, isLatest)
+	// The union of two lists has no signature, also if they differ only in entries without ranges.
+	hasConflict := len(conflicting) > 0 || known != nil && known.Verify(l.Network) != nil
 	switch {
 	case isUnfinished && !slices.Equal(keyspace.Union(slices.Concat(l.Prefixes, l.plan.requested)), l.Prefixes):
 		l.finish(fmt.Errorf("%w: it has the ranges %s", ErrOtherReset, l.plan.requested))
-	case isUnfinished && len(conflicting) == 0 && slices.Equal(l.Prefixes, l.plan.requested) && l.isPlanCurrent(known):
+	case isUnfinished && !hasConflict && slices.Equal(l.Prefixes, l.plan.requested) && l.isPlanCurrent(known):
 		l.isResumed = true
 		l.publishResets(known)
 	default:
@@ -182,7 +189,7 @@ func (l *loader) isPlanCurrent(list *ring.ResetList) bool {
 // startRound signs a reset of ranges that follows those of known.
 func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
 	l.reportStep(StepSign, ranges[0].prefix)
-	ranges = joinRanges(ranges)
+	ranges = assignEras(known, ranges)
 	var listed []ring.ResetRange
 	for _, r := range ranges {
 		listed = append(listed, l.buildResetRange(known, r))
@@ -200,11 +207,17 @@ func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
 	l.publishResets(list)
 }
 
-func (l *loader) publishResets(list *ring.ResetList) {
+// adoptResets puts list into the network file, and into the requests of the loader.
+func (l *loader) adoptResets(list *ring.ResetList) error {
 	err := l.SaveResets(list)
 	if err == nil {
 		_, err = l.Network.ApplyResets(list)
 	}
+	return err
+}
+
+func (l *loader) publishResets(list *ring.ResetList) {
+	err := l.adoptResets(list)
 	if err != nil {
 		l.finish(err)
 		return
@@ -212,24 +225,7 @@ func (l *loader) publishResets(list *ring.ResetList) {
 	l.Node.Router.DropRevokedRoutes()
 	l.roundCount++
 	l.reportStep(StepPublish, l.plan.ranges[0].prefix)
-	var errs []error
-	runConcurrently(l.plan.ranges, func(r plannedRange, onDone func()) {
-		if len(errs) > 0 {
-			l.Env.After(0, onDone)
-			return
-		}
-		publish := func(onResult func(error)) { l.fetchSealedProofs(r.prefix, onResult) }
-		l.retryStep(StepPublish, r.prefix, publish, func(err error) {
-			if err != nil {
-				errs = append(errs, err)
-			}
-			onDone()
-		})
-	}, func() {
-		if len(errs) > 0 {
-			l.finish(errs[0])
-			return
-		}
+	l.runStep(StepPublish, listPrefixes(l.plan.ranges), l.fetchSealedProofs, func() {
 		l.fencedAt = l.Env.Now() + l.Network.Timing.GetFenceWait()
 		l.loadGroups()
 	})
@@ -257,13 +253,24 @@ func (l *loader) loadGroups() {
 	runConcurrently(l.plan.ranges, l.startTransfer, l.finishRound)
 }
 
-// finishRound looks for stalled neighbours again, because one may have stalled since the survey.
+// finishRound looks for stalled neighbours again, because one may have stalled since the survey. Before that, it repeats
+// the transfers whose members may have returned while other ranges were loaded.
 func (l *loader) finishRound() {
+	discarded, isSilenceOutdated := l.discarded, l.isSilenceOutdated
+	l.discarded, l.isSilenceOutdated = nil, false
 	if len(l.errs) > 0 {
 		l.finish(joinErrors(l.errs))
 		return
 	}
-	l.addStalledRanges(l.Network.Resets, removeCoveredRanges(l.nextRanges), func(ranges []plannedRange, stalled []Result) {
+	if isSilenceOutdated {
+		l.progress.FinishedCount -= len(discarded)
+		runConcurrently(discarded, l.startTransfer, l.finishRound)
+		return
+	}
+	for _, r := range discarded {
+		l.nextRanges = append(l.nextRanges, plannedRange{prefix: r.prefix, era: l.findHighestEra() + 1, isNewEra: true})
+	}
+	l.addStalledRanges(l.Network.Resets, l.nextRanges, func(ranges []plannedRange, stalled []Result) {
 		switch {
 		case len(ranges) == 0:
 			l.results = append(l.results, stalled...)
@@ -300,13 +307,14 @@ func (l *loader) reportRetry(step Step, prefix keyspace.Prefix, cause error) {
 	l.OnProgress(progress)
 }
 
-// retryStep repeats attempt until it succeeds, a later reset has replaced this one, or stepTimeout has passed.
+// retryStep repeats attempt until it succeeds or is not permitted, a later reset has replaced this one, or
+// stepTimeout has passed.
 func (l *loader) retryStep(step Step, prefix keyspace.Prefix, attempt func(onResult func(error)), onDone func(error)) {
 	deadline := l.Env.Now() + stepTimeout
 	var handleResult func(error)
 	handleResult = func(err error) {
 		switch {
-		case err == nil || errors.Is(err, ring.ErrReset) || errors.Is(err, ring.ErrResetConflict):
+		case err == nil || errors.Is(err, ErrNotPermitted) || errors.Is(err, ring.ErrReset) || errors.Is(err, ring.ErrResetConflict):
 			onDone(err)
 		case l.Env.Now() >= deadline:
 			onDone(fmt.Errorf("%w after %s of %s: %w", ErrUnavailable, stepTimeout, step, err))
@@ -318,22 +326,49 @@ func (l *loader) retryStep(step Step, prefix keyspace.Prefix, attempt func(onRes
 	attempt(handleResult)
 }
 
-// runConcurrently runs task for each of ranges, export.WorkerCount at a time. No task ends from inside its call.
-func runConcurrently(ranges []plannedRange, task func(r plannedRange, onDone func()), onDone func()) {
-	startedCount, finishedCount := 0, 0
-	var startTask func()
-	startTask = func() {
-		startedCount++
-		task(ranges[startedCount-1], func() {
-			finishedCount++
-			if finishedCount == len(ranges) {
-				onDone()
-			} else if startedCount < len(ranges) {
-				startTask()
-			}
+// runStep is retryStep for each of prefixes. It ends the run at an error.
+func (l *loader) runStep(step Step, prefixes []keyspace.Prefix, attempt func(keyspace.Prefix, func(error)), onPassed func()) {
+	var firstErr error
+	runConcurrently(prefixes, func(prefix keyspace.Prefix, onDone func(...keyspace.Prefix)) {
+		if firstErr != nil {
+			l.Env.After(0, func() { onDone() })
+			return
+		}
+		l.retryStep(step, prefix, func(onResult func(error)) { attempt(prefix, onResult) }, func(err error) {
+			firstErr = cmp.Or(firstErr, err)
+			onDone()
 		})
+	}, func() {
+		if firstErr != nil {
+			l.finish(firstErr)
+			return
+		}
+		onPassed()
+	})
+}
+
+// runConcurrently runs task for each of ranges, and for the parts that a task passes on, export.WorkerCount at a time. No
+// task ends from inside its call.
+func runConcurrently[R any](ranges []R, task func(r R, onDone func(parts ...R)), onDone func()) {
+	if len(ranges) == 0 {
+		onDone()
+		return
 	}
-	for startedCount < min(len(ranges), export.WorkerCount) {
-		startTask()
+	pending, runningCount := slices.Clone(ranges), 0
+	var startTasks func()
+	startTasks = func() {
+		for len(pending) > 0 && runningCount < export.WorkerCount {
+			r := pending[0]
+			pending, runningCount = pending[1:], runningCount+1
+			task(r, func(parts ...R) {
+				pending, runningCount = append(pending, parts...), runningCount-1
+				if len(pending)+runningCount == 0 {
+					onDone()
+				} else {
+					startTasks()
+				}
+			})
+		}
 	}
+	startTasks()
 }

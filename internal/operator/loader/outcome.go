@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"pollen.example/pollen/internal/format/archive"
-	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
 )
 
@@ -45,6 +43,10 @@ const (
 type supply struct {
 	level                  level
 	memberCount, groupSize uint8
+	// hasIntactGroup is set if another old group, which is not known to be outdated, has levelMinPromises or more.
+	hasIntactGroup bool
+	// missingReset is the number of a reset that may have forced a group open, of which no configuration was found.
+	missingReset uint32
 }
 
 // classifyGroup returns the supply of memberCount members of config, for a new group of era.
@@ -69,16 +71,24 @@ func findWorstSupply(supplies ...supply) supply {
 }
 
 func (s supply) String() string {
+	if s.missingReset != 0 {
+		return fmt.Sprintf("the group that reset %d may have opened was not found", s.missingReset)
+	}
 	if s.groupSize == 0 {
 		return "no group was found"
 	}
 	return fmt.Sprintf("%d of %d members answer", s.memberCount, s.groupSize)
 }
 
-// chooseOutcome returns the best outcome of r that the request permits with s. A range that the operator has not
-// named loses nothing.
+// chooseOutcome returns the best outcome of r that the request permits with s. It is the only source of
+// OutcomeRollback and OutcomeDiscarded: the operator has named r and passed the flag, and the group of r has failed to
+// supply it. It runs before the seal, before an era is signed, and again before a rollback commits. See
+// spec/reset_scope.pml.
 func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
-	hasRecords := s.level > levelNone || l.isArchived(r)
+	hasRecords := func() bool {
+		_, isArchived := l.findArchivedEra(r)
+		return s.level > levelNone || isArchived
+	}
 	var hint string
 	switch {
 	case l.IsNewRing && s.groupSize == 0:
@@ -95,11 +105,13 @@ func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 		hint = membersGoneHint
 	case !l.isNamed(r.prefix):
 		hint = fmt.Sprintf("it would lose writes, so restart its members, or add '%s' to the named ranges %s", r.prefix, l.Prefixes)
-	case l.MembersGone && l.AcceptRollback && hasRecords:
+	case l.MembersGone && l.AcceptRollback && hasRecords():
 		return OutcomeRollback, nil
+	case s.hasIntactGroup:
+		hint = "restart its members, or pass --members-gone with --accept-rollback: the group before it supplies the range"
 	case l.MembersGone && l.DiscardRecords:
 		return OutcomeDiscarded, nil
-	case hasRecords:
+	case hasRecords():
 		hint = "restart the members, or pass --members-gone with --accept-rollback (serves the records that were found, " +
 			"which may be outdated) or with --discard-records"
 	default:
@@ -110,26 +122,4 @@ func (l *loader) chooseOutcome(r plannedRange, s supply) (Outcome, error) {
 		}
 	}
 	return "", fmt.Errorf("%w for range %s, where %s: %s", ErrNotPermitted, r.prefix, s, hint)
-}
-
-// listArchivedRanges returns the ranges of the archive that overlap prefix, and that anyone has supplied.
-func (l *loader) listArchivedRanges(prefix keyspace.Prefix) []archive.Range {
-	if l.Archive == nil {
-		return nil
-	}
-	return slices.DeleteFunc(
-		l.Archive.ListRanges(prefix),
-		func(archived archive.Range) bool { return !archived.IsSupplied() },
-	)
-}
-
-// isArchived reports whether the archive has all of r in its era.
-func (l *loader) isArchived(r plannedRange) bool {
-	var prefixes []keyspace.Prefix
-	for _, archived := range l.listArchivedRanges(r.prefix) {
-		if archived.GetMinEra() <= r.era && r.era <= archived.Era {
-			prefixes = append(prefixes, archived.Prefix)
-		}
-	}
-	return r.prefix.IsCoveredBy(prefixes)
 }

@@ -163,6 +163,16 @@ func (l *loader) partitionRanges() (groups []plannedRange) {
 	return groups
 }
 
+// splitRange replaces r by its parts between boundaries.
+func (p *plan) splitRange(r plannedRange, boundaries []keyspace.Prefix) (parts []plannedRange) {
+	index := slices.Index(p.ranges, r)
+	for _, r.prefix = range keyspace.Partition(r.prefix, boundaries) {
+		parts = append(parts, r)
+	}
+	p.ranges = slices.Replace(p.ranges, index, index+1, parts...)
+	return parts
+}
+
 // listDefaultPrefixes returns the ranges that overlap prefix in the archive, or at the genesis of a new ring.
 func (l *loader) listDefaultPrefixes(prefix keyspace.Prefix) (prefixes []keyspace.Prefix) {
 	for _, archived := range l.listArchivedRanges(prefix) {
@@ -185,15 +195,37 @@ func joinRanges(ranges []plannedRange) (joined []plannedRange) {
 	return joined
 }
 
-// removeCoveredRanges returns disjoint ranges in key order. One that covers others takes the highest of their eras.
-func removeCoveredRanges(ranges []plannedRange) (disjoint []plannedRange) {
-	slices.SortStableFunc(ranges, func(a, b plannedRange) int { return a.prefix.Compare(b.prefix) })
-	for _, r := range ranges {
-		if last := len(disjoint) - 1; last >= 0 && disjoint[last].prefix.Covers(r.prefix) {
-			disjoint[last].era = max(disjoint[last].era, r.era)
-		} else {
-			disjoint = append(disjoint, r)
+// assignEras returns the keys of ranges, which may overlap, as disjoint ranges in key order. Each key gets the era that
+// known gives to it, or that of a range that contains it. So no era spreads to a neighbour.
+func assignEras(known *ring.ResetList, ranges []plannedRange) (disjoint []plannedRange) {
+	prefixes := listPrefixes(ranges)
+	boundaries := slices.Concat(prefixes, listResetPrefixes(known))
+	for _, whole := range keyspace.Union(prefixes) {
+		for _, prefix := range keyspace.Partition(whole, boundaries) {
+			part := plannedRange{prefix: prefix, era: known.GetMinEra(prefix)}
+			for _, r := range ranges {
+				if r.prefix.Covers(prefix) {
+					part.era, part.isNewEra = max(part.era, r.era), part.isNewEra || r.isNewEra
+				}
+			}
+			disjoint = append(disjoint, part)
 		}
 	}
-	return disjoint
+	return joinRanges(disjoint)
+}
+
+func listPrefixes(ranges []plannedRange) (prefixes []keyspace.Prefix) {
+	for _, r := range ranges {
+		prefixes = append(prefixes, r.prefix)
+	}
+	return prefixes
+}
+
+func listResetPrefixes(known *ring.ResetList) (prefixes []keyspace.Prefix) {
+	for _, earlier := range known.GetResets() {
+		for _, listed := range earlier.Ranges {
+			prefixes = append(prefixes, listed.Prefix)
+		}
+	}
+	return prefixes
 }

@@ -149,7 +149,7 @@ func TestRestoreEndsAlthoughAReturningPeerNamesAMuchNarrowerGroup(t *testing.T) 
 	o.RunFor(2 * time.Minute)
 	o.runAtStep(loader.StepSeal, func() { o.RestartPeers(returning) })
 	o.requireReset(request, loader.OutcomeRollback)
-	require.Len(t, o.file.Resets.Resets, 1)
+	require.Equal(t, o.file.Resets.Resets[0], *o.file.Resets.FindLatest(wholeRing[0]), "a further reset was signed")
 	o.RequireAllSaved()
 }
 

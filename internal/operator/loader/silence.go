@@ -11,7 +11,7 @@ import (
 
 // A range loses records only if its members are silent to the loader and to the supervisor, in an interval in which
 // each of the two reaches witnesses: a majority of a group's worth of randomly drawn peers. So neither a failed link
-// nor a firewall passes for the loss of the members. See journal/reset-faults.md.
+// nor a firewall passes for the loss of the members, unless it separates them from all of these. See journal/reset-faults.md.
 
 // MembersFaultyFlag is in the advice of a refusal that Request.MembersFaulty would end.
 const MembersFaultyFlag = "--members-faulty"
@@ -73,13 +73,27 @@ func (t *transfer) probeSources(groups []reset.Source, onDone func(error)) {
 			onDone(err)
 			return
 		}
-		reset.Probe(t.Node.Transport, t.witnesses, source.Config, func(result message.ResetProbeResult) {
+		t.probeFromLoader(source.Config, func(result message.ResetProbeResult) {
 			err := cmp.Or(t.checkProbe("command", source, result), t.checkProbe("supervisor", source, supervisorResult))
 			if err != nil {
 				onDone(err)
 				return
 			}
 			t.probeSources(groups[1:], onDone)
+		})
+	})
+}
+
+// probeFromLoader also asks the members of config, which may be nil, through the witnesses.
+func (t *transfer) probeFromLoader(config *ring.Config, onDone func(message.ResetProbeResult)) {
+	reset.Probe(t.Env, t.Node.Transport, t.Network.Timing, t.witnesses, config, func(result message.ResetProbeResult) {
+		if config == nil {
+			onDone(result)
+			return
+		}
+		reset.ProbeThroughWitnesses(t.Node.Transport, t.witnesses, config, func(answered ring.Slots) {
+			result.Members |= answered
+			onDone(result)
 		})
 	})
 }
@@ -96,17 +110,12 @@ func (t *transfer) checkProbe(prober string, source reset.Source, result message
 	}
 	config, suppliers := source.Config, t.suppliers[source.Config.Ref]
 	missed := (result.Members | source.Sealed) &^ source.Declined &^ suppliers
-	// Colluders may answer a ping and supply nothing. So a few members, or too few to prevent the loss, get only one
-	// more attempt. A majority that runs always exceeds both limits. More colluders than that look exactly like such a
-	// majority behind a faulty link, and only the operator can tell them apart.
-	toleratedCount := config.Majority() - config.MinPromises()
-	if t.MembersFaulty {
-		toleratedCount = config.FaultLimit()
-	}
-	canPreventLoss := missed.Count() > toleratedCount && (missed|suppliers).Count() >= config.MinPromises()
-	if canPreventLoss || missed != 0 && t.probeDeadline == 0 {
+	// Colluders may answer a ping and supply nothing. They look exactly like survivors behind a faulty link, and only the
+	// operator can tell them apart. They then get one more attempt.
+	isFaulty := t.MembersFaulty && missed.Count() <= config.FaultLimit()
+	if missed != 0 && (!isFaulty || t.probeDeadline == 0) {
 		hint := "run the command where it reaches them"
-		if canPreventLoss && missed.Count() <= config.FaultLimit() {
+		if !t.MembersFaulty && missed.Count() <= config.FaultLimit() {
 			hint += ", or pass " + MembersFaultyFlag + " if they withhold their records"
 		}
 		return fmt.Errorf("the %s reaches %d members of %s that have not supplied their records: %s",
@@ -118,10 +127,7 @@ func (t *transfer) checkProbe(prober string, source reset.Source, result message
 // findGroupSize returns the size of the lost group, or of the witnesses if they are more. The witnesses alone do not
 // suffice: in a ring of one group, they may be the only peer on the supervisor's side of a failed link.
 func (t *transfer) findGroupSize(config *ring.Config) int {
-	lostSize := 0
-	for _, archived := range t.listArchivedRanges(t.prefix) {
-		lostSize = max(lostSize, int(archived.GroupSize))
-	}
+	lostSize := t.findArchivedGroupSize()
 	if config != nil {
 		lostSize = config.Size()
 	}

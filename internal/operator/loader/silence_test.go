@@ -1,6 +1,7 @@
 package loader_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -65,7 +66,8 @@ func TestFirewallOfTheLoaderLosesNoRecord(t *testing.T) {
 			request := discardRequest
 			request.Archive, request.AcceptRollback = o.exportNetwork(), name == "all members"
 			o.WriteAll()
-			o.blockLoader(test.listBlocked(o))
+			blocked := test.listBlocked(o)
+			o.runAtStep(loader.StepSign, func() { o.blockLoader(blocked) })
 			err := o.runReset(request)
 			require.ErrorIs(t, err, loader.ErrUnavailable)
 			require.ErrorContains(t, err, test.hint)
@@ -120,15 +122,66 @@ func TestIntermittentUplinkDiscardsNoRecord(t *testing.T) {
 	}
 }
 
-// Colluders may answer the supervisor and ignore the loader. A reset tolerates 2 of them in a group of 10.
-func TestFewMembersThatIgnoreTheLoaderBlockNoRollback(t *testing.T) {
+// The survivors answer pings and the seal, but no large datagram of theirs reaches the loader.
+func TestSurvivorsWhoseRecordsDoNotArriveBlockALoss(t *testing.T) {
+	slowtest.Skip(t)
+	const maxPayloadSize = 400
+	for _, survivorCount := range []int{1, minPromises - 1} {
+		t.Run(fmt.Sprint(survivorCount), func(t *testing.T) {
+			o := startOperator(t, 40, 0, shortenHeartbeat)
+			request, members := buildRestore(o.exportNetwork()), o.listMembers(0)
+			o.StoreRecords(members, 10, 2*maxPayloadSize)
+			o.WriteAll()
+			cluster.CrashPeers(members[survivorCount:])
+			isSurvivor := cluster.CollectAddresses(members[:survivorCount])
+			o.SetLink(func(sender *virtual.Host, packet virtual.Packet) {
+				if !isSurvivor[sender.Address()] || len(packet.Payload) <= maxPayloadSize {
+					o.Deliver(virtual.DefaultDelay, packet)
+				}
+			})
+			require.ErrorContains(t, o.runReset(request), "have not supplied their records", "%+v", &o.results)
+			o.EndPartition()
+			o.requireReset(request, loader.OutcomeRollback)
+			o.RequireAllSaved()
+		})
+	}
+}
+
+// Colluders may answer the supervisor and ignore the loader.
+func TestFewMembersThatIgnoreTheLoaderBlockNoRollbackOnceTheyAreDeclaredFaulty(t *testing.T) {
 	slowtest.Skip(t)
 	o := startOperator(t, 40, 0, shortenHeartbeat)
 	members := o.listMembers(0)
 	cluster.CrashPeers(members[5:])
 	o.blockLoader(members[:2])
-	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true}, loader.OutcomeRollback)
+	request := loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true}
+	require.ErrorContains(t, o.runReset(request), "pass "+loader.MembersFaultyFlag)
+	request.MembersFaulty = true
+	o.requireReset(request, loader.OutcomeRollback)
 	o.RequireAllSaved()
+}
+
+func TestGroupBehindAPartialPartitionIsNotDiscarded(t *testing.T) {
+	slowtest.Skip(t)
+	for _, kind := range []string{"one direction", "only the operator's site"} {
+		t.Run(kind, func(t *testing.T) {
+			o := startOperator(t, 2*groupSize, 0)
+			isMember, isPeer := cluster.CollectAddresses(o.listMembers(0)), cluster.CollectAddresses(o.Peers)
+			o.RunFor(time.Minute)
+			o.DropPackets(func(from, to netip.AddrPort) bool {
+				if kind == "one direction" {
+					return isMember[to] && !isMember[from]
+				}
+				return isMember[from] && !isPeer[to] || isMember[to] && !isPeer[from]
+			})
+			o.startReset(discardRequest)
+			o.RunUntil(10*time.Minute, func() bool { return o.isDone })
+			o.EndPartition()
+			o.WaitUntil(runTimeout, func() bool { return o.isDone })
+			o.requireOutcomes(loader.OutcomeComplete)
+			o.RequireAllSaved()
+		})
+	}
 }
 
 // Colluders at the fault limit look like honest members that only the loader cannot read.
@@ -138,7 +191,7 @@ func TestMembersThatWithholdTheirRecordsBlockARollbackUntilTheyAreDeclaredFaulty
 	members := o.listMembers(0)
 	cluster.CrashPeers(members[5:])
 	request := loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true, MembersFaulty: true}
-	o.blockLoader(members[:minPromises])
+	o.runAtStep(loader.StepSign, func() { o.blockLoader(members[:minPromises]) })
 	err := o.runReset(request)
 	require.ErrorContains(t, err, "reaches 4 members", "more members than the fault limit")
 	require.NotContains(t, err.Error(), loader.MembersFaultyFlag)

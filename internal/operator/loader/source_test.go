@@ -288,13 +288,7 @@ func TestOutageOfTheOperatorsLinkDiscardsNoRecord(t *testing.T) {
 }
 
 func TestResetOfTheOnlyGroupKeepsMinGroupSize(t *testing.T) {
-	options := cluster.Options{PeerCount: groupSize, GroupSize: groupSize, RootKey: cluster.RootKey.ID()}
-	o := newOperator(cluster.New(t, options))
-	o.Parameters.MinGroupSize, o.file.MinGroupSize = groupSize, groupSize
-	o.RunFor(time.Second)
-	o.RestartSupervisor()
-	o.AddPeers(groupSize)
-	o.WaitUntilHealthy(20 * time.Minute)
+	o := startFullGroup(t)
 	isolated := cluster.CollectAddresses(o.Peers[1:])
 	o.runAtStep(loader.StepSample, func() {
 		o.DropPackets(func(from, to netip.AddrPort) bool { return isolated[from] != isolated[to] })

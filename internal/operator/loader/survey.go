@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
-	"pollen.example/pollen/internal/control/reset"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -153,56 +152,9 @@ func (l *loader) surveyRanges(known *ring.ResetList, added []keyspace.Prefix, on
 			l.finish(joinErrors(errs))
 			return
 		}
-		l.checkSuccessors(l.Prefixes, func() {
-			l.waitUntilSupervisorIsReady(polled, func() {
-				l.addStalledRanges(
-					known,
-					removeCoveredRanges(ranges),
-					func(extended []plannedRange, _ []Result) { onDone(extended) },
-				)
-			})
+		l.checkBeforeSigning(polled, func() {
+			l.addStalledRanges(known, ranges, func(extended []plannedRange, _ []Result) { onDone(extended) })
 		})
-	})
-}
-
-// checkSuccessors ends the run if the members of one of prefixes only seem to be gone, because their proof is revoked.
-func (l *loader) checkSuccessors(prefixes []keyspace.Prefix, onPassed func()) {
-	if len(prefixes) == 0 || !l.MembersGone {
-		onPassed()
-		return
-	}
-	check := func(onResult func(error)) {
-		l.driver.CheckSuccessors(prefixes[0], func(err error) {
-			if errors.Is(err, reset.ErrRefused) {
-				l.finish(fmt.Errorf("%w: %w", ErrNotPermitted, err))
-				return
-			}
-			onResult(err)
-		})
-	}
-	l.retryStep(StepCheck, prefixes[0], check, func(err error) {
-		if err != nil {
-			l.finish(err)
-			return
-		}
-		l.checkSuccessors(prefixes[1:], onPassed)
-	})
-}
-
-// waitUntilSupervisorIsReady keeps a range that serves from being sealed while no new group can be sampled for it.
-func (l *loader) waitUntilSupervisorIsReady(polled []surveyed, onReady func()) {
-	isServing := func(s surveyed) bool { return s.route != nil && s.servingCount >= s.route.Config().Quorum() }
-	if !slices.ContainsFunc(polled, isServing) {
-		onReady()
-		return
-	}
-	checkReady := func(onResult func(error)) { l.driver.CheckReady(l.Prefixes[0], onResult) }
-	l.retryStep(StepCheck, l.Prefixes[0], checkReady, func(err error) {
-		if err != nil {
-			l.finish(err)
-			return
-		}
-		onReady()
 	})
 }
 
@@ -262,24 +214,19 @@ func (s *surveyed) addReply(reply *message.VoteProbeReply) {
 func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []plannedRange, err error) {
 	var boundaries []keyspace.Prefix
 	if s.route == nil {
-		boundaries = l.listDefaultPrefixes(s.prefix)
-		for _, earlier := range known.GetResets() {
-			for _, listed := range earlier.Ranges {
-				boundaries = append(boundaries, listed.Prefix)
-			}
-		}
+		boundaries = slices.Concat(l.listDefaultPrefixes(s.prefix), listResetPrefixes(known))
 	}
 	for _, prefix := range keyspace.Partition(s.prefix, boundaries) {
-		r, found := plannedRange{prefix: prefix, era: known.GetMinEra(prefix)}, supply{}
-		for _, archived := range l.listArchivedRanges(prefix) {
-			r.era = max(r.era, archived.GetMinEra())
-		}
+		r, found, latest := plannedRange{prefix: prefix, era: known.GetMinEra(prefix)}, supply{}, known.FindLatest(prefix)
 		// The sealed members of an unfinished reset are found only after the next one, which interrupts nothing.
-		isUnfinished := known.FindLatest(prefix) != nil
-		if s.route != nil {
+		isUnfinished := latest != nil
+		switch {
+		case s.route != nil:
 			config := s.route.Config()
 			r.era = max(r.era, config.GetMinEra())
 			found, isUnfinished = classifyGroup(config, s.answerCount, r.era), config.IsLoading()
+		case isUnfinished && l.mayHaveForcedOpen(known, latest, prefix):
+			found, isUnfinished = supply{level: levelFew, missingReset: latest.Number}, false
 		}
 		ranges = append(ranges, r)
 		if !isUnfinished {
@@ -293,10 +240,8 @@ func (l *loader) planRanges(known *ring.ResetList, s surveyed) (ranges []planned
 // addStalledRanges adds each stalled range whose arbiter is among ranges or has been reset, since nobody could
 // order its recovery. It passes those that would lose writes to onDone as results.
 func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, onDone func([]plannedRange, []Result)) {
-	var prefixes, preceding []keyspace.Prefix
-	for _, r := range ranges {
-		prefixes = append(prefixes, r.prefix)
-	}
+	var preceding []keyspace.Prefix
+	prefixes := listPrefixes(ranges)
 	for _, result := range l.results {
 		prefixes = append(prefixes, result.Prefix)
 	}
@@ -325,7 +270,7 @@ func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, 
 			onDone(ranges, stalled)
 			return
 		}
-		l.addStalledRanges(known, removeCoveredRanges(extended), onDone)
+		l.addStalledRanges(known, extended, onDone)
 	})
 }
 

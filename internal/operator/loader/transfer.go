@@ -17,6 +17,8 @@ import (
 
 const (
 	maxOutcomeSize = 32
+	draftKind      = "draft"
+	openingKind    = "opening"
 	sealedNote     = "the range serves nothing until a rerun finishes the reset"
 )
 
@@ -25,7 +27,7 @@ type transfer struct {
 	*loader
 	plannedRange
 
-	onDone     func()
+	onDone     func(parts ...plannedRange)
 	collection *export.Collection
 	// deadline ends the wait for missing members.
 	deadline time.Duration
@@ -38,13 +40,15 @@ type transfer struct {
 	probeDeadline time.Duration
 	// isRepeated is set once the commit has found a better source than the export had.
 	isRepeated bool
+	// isLoaded is set while the new group holds the records of all suppliers.
+	isLoaded bool
 	// first proves the first configuration of the new group, and route its latest one.
 	first, route *ring.Proof
 	recordCount  uint64
 	outcome      Outcome
 }
 
-func (l *loader) startTransfer(r plannedRange, onDone func()) {
+func (l *loader) startTransfer(r plannedRange, onDone func(parts ...plannedRange)) {
 	t := &transfer{loader: l, plannedRange: r, onDone: onDone, collection: l.client.NewCollection(r.prefix)}
 	t.suppliers = map[ring.Ref]ring.Slots{}
 	t.deadline = t.computeDeadline()
@@ -62,7 +66,7 @@ func (t *transfer) computeDeadline() time.Duration {
 
 // resume does not return to the old members once the group may have opened, since they then delete their records.
 func (t *transfer) resume(route *ring.Proof) {
-	isOpening, err := readState(t.Workspace, t.buildStateName("opening"), wire.Func(t.codeOpening))
+	isOpening, err := readState(t.Workspace, t.buildStateName(openingKind), wire.Func(t.codeOpening))
 	switch {
 	case err != nil:
 		t.finishWithError(err)
@@ -77,7 +81,17 @@ func (t *transfer) resume(route *ring.Proof) {
 }
 
 func (t *transfer) buildStateName(kind string) string {
-	return fmt.Sprintf("%s-%d-%x-%d", kind, t.plan.getNumber(), t.prefix.Bits, t.prefix.Length)
+	return formatStateName(kind, t.plan.getNumber(), t.prefix)
+}
+
+func formatStateName(kind string, resetNumber uint32, prefix keyspace.Prefix) string {
+	return fmt.Sprintf("%s-%d-%x-%d", kind, resetNumber, prefix.Bits, prefix.Length)
+}
+
+// hasState reports whether the Workspace has name, or cannot tell.
+func (l *loader) hasState(name string) bool {
+	data, err := l.Workspace.Read(name)
+	return data != nil || err != nil
 }
 
 // codeOpening codes what a later run needs to open the group and to report on it.
@@ -99,23 +113,18 @@ func (t *transfer) sealSources(isLastAttempt bool) {
 	})
 }
 
-// checkSources starts the export, unless the sources show that the plan needs another range or era.
+// checkSources starts the export, unless the sources show that the plan needs other ranges or eras.
 func (t *transfer) checkSources(isLastAttempt bool) {
-	required, err := plannedRange{prefix: t.sources.RequiredPrefix, era: t.era}, t.driver.CheckCurrent(t.prefix)
-	for _, source := range t.sources.Groups {
-		required.era = max(required.era, source.Config.GetMinEra())
-	}
-	// Only the newest configurations count, as in the next round. An outdated one would otherwise end every round.
-	hasManyGroups := slices.ContainsFunc(t.plan.partitionByNewest(t.prefix), func(part ring.Part) bool {
-		return part.Prefix.Length > t.prefix.Length+1
-	})
+	err, required, boundaries := t.driver.CheckCurrent(t.prefix), t.listRequiredRanges(), t.listGroupBoundaries()
 	switch {
 	case err != nil:
 		t.finishWithError(err)
-	case hasManyGroups && !t.sources.IsComplete && !isLastAttempt:
-		t.waitForMembers()
-	case hasManyGroups || required.era > t.era || !t.Network.Resets.FindLatest(t.prefix).Covers(required.prefix):
-		t.finishWithNextRound(required)
+	case len(boundaries) > 0 && t.hasState(t.buildStateName(draftKind)):
+		t.finishWithNextRound(plannedRange{prefix: t.prefix, era: t.era})
+	case len(boundaries) > 0:
+		t.finishWithParts(boundaries)
+	case len(required) > 0:
+		t.finishWithNextRound(append(required, plannedRange{prefix: t.prefix, era: t.era})...)
 	default:
 		t.reportStep(StepExport, t.prefix)
 		t.readSources(t.sources.Groups, isLastAttempt)
@@ -149,25 +158,10 @@ func (t *transfer) readSources(groups []reset.Source, isLastAttempt bool) {
 		return
 	}
 	t.collection.Read(func() export.Source { return source }, func(merged ring.Slots) {
+		t.isLoaded = t.isLoaded && merged&^t.suppliers[source.Config.Ref] == 0
 		t.suppliers[source.Config.Ref] |= merged
 		t.readSources(groups[1:], isLastAttempt)
 	})
-}
-
-// classifySources returns the supply of the worst group in sources.
-func (t *transfer) classifySources(sources reset.Sources, getMembers func(reset.Source) ring.Slots) supply {
-	var supplies []supply
-	for _, source := range sources.Groups {
-		supplies = append(supplies, classifyGroup(source.Config, getMembers(source).Count(), t.era))
-	}
-	if !sources.IsComplete {
-		supplies = append(supplies, supply{})
-	}
-	worst := findWorstSupply(supplies...)
-	if slices.ContainsFunc(supplies, func(s supply) bool { return s.level > levelNone }) {
-		worst.level = max(worst.level, levelFew)
-	}
-	return worst
 }
 
 // checkSupply checks the request against what was really exported. It leaves a discard to a reset with a new era.
@@ -185,23 +179,41 @@ func (t *transfer) checkSupply(isLastAttempt bool) {
 	case err != nil:
 		t.finishWithError(fmt.Errorf("%w; %s", err, sealedNote))
 	case t.outcome == OutcomeRollback:
-		t.confirmSilence(t.sampleGroup)
+		t.confirmSilence(t.startRollback)
 	case t.outcome != OutcomeDiscarded || t.isNewEra:
-		t.sampleGroup()
+		t.loadOrCommit()
 	case t.findHighestEra() >= record.MaxEra:
 		t.finishWithError(fmt.Errorf("range %s cannot discard its records: the network has reached era %d", t.prefix, record.MaxEra))
 	default:
-		t.confirmSilence(func() {
-			t.finishWithNextRound(plannedRange{prefix: t.prefix, era: t.findHighestEra() + 1, isNewEra: true})
-		})
+		t.confirmSilence(t.finishWithDiscard)
 	}
 }
 
-// findHighestEra includes other ranges, since the last group of this one may be unknown.
-func (t *transfer) findHighestEra() uint16 {
-	era := t.Network.Resets.GetEra(keyspace.Prefix{})
-	for _, route := range t.Node.Router.Routes() {
+// startRollback leaves the range to the next round if the archive has it in a later era.
+func (t *transfer) startRollback() {
+	if era, isArchived := t.findArchivedEra(t.plannedRange); isArchived && era > t.era && !t.supply.hasIntactGroup {
+		t.finishWithNextRound(plannedRange{prefix: t.prefix, era: era})
+		return
+	}
+	t.loadOrCommit()
+}
+
+func (t *transfer) loadOrCommit() {
+	if t.isLoaded {
+		t.commitSources(t.computeDeadline())
+	} else {
+		t.sampleGroup()
+	}
+}
+
+// findHighestEra includes all ranges, since the last group of a lost one may be unknown.
+func (l *loader) findHighestEra() uint16 {
+	era := l.Network.Resets.GetEra(keyspace.Prefix{})
+	for _, route := range l.Node.Router.Routes() {
 		era = max(era, route.Config().Era)
+	}
+	for _, archived := range l.listArchivedRanges(keyspace.Prefix{}) {
+		era = max(era, archived.Era)
 	}
 	return era
 }
@@ -209,7 +221,7 @@ func (t *transfer) findHighestEra() uint16 {
 // sampleGroup saves a draft, unless an earlier run has. A second draft would be a conflicting group.
 func (t *transfer) sampleGroup() {
 	t.reportStep(StepSample, t.prefix)
-	name, draft := t.buildStateName("draft"), new(ring.Config)
+	name, draft := t.buildStateName(draftKind), new(ring.Config)
 	exists, err := readState(t.Workspace, name, draft)
 	if exists || err != nil {
 		t.startGroup(draft, err)
@@ -218,6 +230,9 @@ func (t *transfer) sampleGroup() {
 	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
 		t.driver.SampleGroup(t.prefix, func(sampled *ring.Config, err error) {
 			draft = sampled
+			if err == nil {
+				err = t.checkGroupSize(sampled)
+			}
 			onResult(err)
 		})
 	}, func(err error) {
@@ -226,6 +241,20 @@ func (t *transfer) sampleGroup() {
 		}
 		t.startGroup(draft, err)
 	})
+}
+
+// checkGroupSize applies the minimum of a handoff, which a supervisor that knows no earlier group cannot. A lost group
+// of unknown size counts as full.
+func (t *transfer) checkGroupSize(draft *ring.Config) error {
+	size := t.findArchivedGroupSize()
+	for _, source := range t.sources.Groups {
+		size = max(size, source.Config.Size())
+	}
+	previous := &ring.Config{Members: make([]ring.Member, cmp.Or(size, t.Network.GroupSize))}
+	if minSize := t.Network.GetMinSuccessorSize(previous); draft.Size() < minSize && !t.IsNewRing {
+		return fmt.Errorf("%d peers answered, and min_group_size is %d: start more peers", draft.Size(), minSize)
+	}
+	return nil
 }
 
 func (t *transfer) startGroup(draft *ring.Config, err error) {
@@ -257,7 +286,16 @@ func (t *transfer) loadRecords() {
 		t.finishWithError(err)
 		return
 	}
-	t.startUpload(records, func() { t.commitSources(t.computeDeadline()) })
+	t.startUpload(records, func() {
+		t.isLoaded = true
+		if t.outcome != OutcomeRollback {
+			t.loadOrCommit()
+			return
+		}
+		// Members may have returned during the upload.
+		t.probeDeadline = 0
+		t.startLastAttempt()
+	})
 }
 
 // commitSources waits until deadline for as many members as the export had. Members that have left since have already
@@ -266,7 +304,7 @@ func (t *transfer) commitSources(deadline time.Duration) {
 	t.reportStep(StepCommit, t.prefix)
 	isLastAttempt := t.Env.Now() >= deadline
 	t.driver.Commit(t.sources, []*ring.Proof{t.first}, func(committed reset.Sources) {
-		found := t.classifySources(committed, func(source reset.Source) ring.Slots { return source.Sealed })
+		found := t.classifySources(committed, getSealed)
 		err := t.driver.CheckCurrent(t.prefix)
 		switch {
 		case err != nil:
@@ -280,6 +318,8 @@ func (t *transfer) commitSources(deadline time.Duration) {
 		case found.level > t.supply.level && !t.isRepeated && !t.isNewEra:
 			t.isRepeated = true
 			t.sealSources(true)
+		case found.level < levelQuorum:
+			t.markForcedOpen(t.saveOpening)
 		default:
 			t.saveOpening()
 		}
@@ -287,7 +327,7 @@ func (t *transfer) commitSources(deadline time.Duration) {
 }
 
 func (t *transfer) saveOpening() {
-	err := writeState(t.Workspace, t.buildStateName("opening"), wire.Func(t.codeOpening))
+	err := writeState(t.Workspace, t.buildStateName(openingKind), wire.Func(t.codeOpening))
 	if err != nil {
 		t.finishWithError(err)
 		return
@@ -343,8 +383,26 @@ func (t *transfer) finishWithError(err error) {
 	t.release()
 }
 
-func (t *transfer) finishWithNextRound(next plannedRange) {
-	t.nextRanges = append(t.nextRanges, next)
+func (t *transfer) finishWithNextRound(next ...plannedRange) {
+	t.nextRanges = append(t.nextRanges, next...)
+	t.release()
+}
+
+// finishWithParts leaves each part of the range to a transfer of its own.
+func (t *transfer) finishWithParts(boundaries []keyspace.Prefix) {
+	parts := t.plan.splitRange(t.plannedRange, boundaries)
+	err := t.savePlan()
+	if err != nil {
+		t.finishWithError(err)
+		return
+	}
+	t.collection.Close()
+	t.progress.GroupCount += len(parts) - 1
+	t.onDone(parts...)
+}
+
+func (t *transfer) finishWithDiscard() {
+	t.discarded = append(t.discarded, t.plannedRange)
 	t.release()
 }
 
@@ -352,6 +410,7 @@ func (t *transfer) release() {
 	if t.route != nil {
 		t.plan.addProofs([]*ring.Proof{t.route})
 	}
+	t.isSilenceOutdated = t.isSilenceOutdated || len(t.discarded) > 0 && !slices.Contains(t.discarded, t.plannedRange)
 	t.collection.Close()
 	t.progress.FinishedCount++
 	t.onDone()

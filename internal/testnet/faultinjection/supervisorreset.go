@@ -31,13 +31,13 @@ func (s *supervisor) serveResets(mux *rpc.Mux) {
 func (s *supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRequest) {
 	reply := new(message.ResetReply)
 	switch {
-	case m.Step == message.ResetCheckReady, m.Step == message.ResetCheckSuccessors:
+	case m.Step == message.ResetCheckReady, m.Step == message.ResetCheckSuccessors, m.Step == message.ResetProbeGroup:
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
 		reply.Refusal = "the sender is not the loader"
 	case m.Step == message.ResetListSealed:
 		reply.Proofs = s.listSealed(m.Prefix)
 	case m.Step == message.ResetProbe && m.Draft != nil:
-		reset.Probe(s.transport, m.Draft, m.Source, func(result message.ResetProbeResult) {
+		reset.Probe(s.host, s.transport, s.network.Timing, m.Draft, m.Source, func(result message.ResetProbeResult) {
 			request.Reply(&message.ResetReply{Probe: result})
 		})
 		return
