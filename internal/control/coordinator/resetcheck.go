@@ -18,6 +18,8 @@ const (
 	trialSampleLifetime = 5 * time.Second
 	// groupProbeInterval separates the pings of two groups.
 	groupProbeInterval = 250 * time.Millisecond
+	// groupProbeTimeout suffices for most members of a group that serves. Each lost group delays a reset that long.
+	groupProbeTimeout = time.Second
 )
 
 // resetChecks limits the traffic of the checks before a reset.
@@ -68,7 +70,7 @@ func (s *Supervisor) probeGroupForReset(request *rpc.Request, groups table) {
 	case !env.IsRecent(s.resetChecks.probedAt, s.env.Now(), groupProbeInterval):
 		s.resetChecks.probedAt = s.env.Now()
 		config := groups[0].config()
-		reset.PingMembers(s.Transport, config, func(answered ring.Slots) {
+		reset.PingMembers(s.Transport, config, groupProbeTimeout, func(answered ring.Slots) {
 			request.Reply(&message.ResetReply{Draft: config, Probe: message.ResetProbeResult{Members: answered}})
 		})
 	}

@@ -2,6 +2,7 @@ package reset
 
 import (
 	"fmt"
+	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/keyspace"
@@ -18,13 +19,13 @@ func (d *Driver) SampleWitnesses(prefix keyspace.Prefix, onDone func(witnesses *
 	d.requestDraft(&message.ResetRequest{Step: message.ResetSampleWitnesses, Prefix: prefix}, onDone)
 }
 
-// PingMembers passes the members of config that answer to onDone.
-func PingMembers(transport rpc.Transport, config *ring.Config, onDone func(answered ring.Slots)) {
-	forEachMember(config, func(slot int, finish func(bool)) { pingContact(transport, config.Contact(slot), finish) }, onDone)
+// PingMembers passes the members of config that answer within timeout to onDone.
+func PingMembers(transport rpc.Transport, config *ring.Config, timeout time.Duration, onDone func(answered ring.Slots)) {
+	forEachMember(config, func(slot int, finish func(bool)) { pingContact(transport, config.Contact(slot), timeout, finish) }, onDone)
 }
 
-func pingContact(transport rpc.Transport, contact ring.Contact, onDone func(hasAnswered bool)) {
-	rpc.Call(transport, contact, &message.Ping{}, callOptions, func(_ *message.Pong, err error) { onDone(err == nil) })
+func pingContact(transport rpc.Transport, contact ring.Contact, timeout time.Duration, onDone func(hasAnswered bool)) {
+	rpc.Call(transport, contact, &message.Ping{}, rpc.CallOptions{Timeout: timeout}, func(_ *message.Pong, err error) { onDone(err == nil) })
 }
 
 // Probe pings witnesses and the members of source, which may be nil, in one interval. So a failed link of the caller
@@ -44,7 +45,7 @@ func Probe(
 	// A transport that is overloaded refuses the later calls, and a silent witness is the safe error.
 	if source != nil {
 		pendingCount++
-		PingMembers(transport, source, func(answered ring.Slots) {
+		PingMembers(transport, source, callTimeout, func(answered ring.Slots) {
 			result.Members = answered
 			for slot, member := range source.Members {
 				if env.IsRecent(transport.GetLink(member.ID).LastReceived, e.Now(), timing.GetFenceWait()/2) {
@@ -54,7 +55,7 @@ func Probe(
 			finishOne()
 		})
 	}
-	PingMembers(transport, witnesses, func(answered ring.Slots) {
+	PingMembers(transport, witnesses, callTimeout, func(answered ring.Slots) {
 		result.Witnesses = answered
 		finishOne()
 	})
@@ -68,7 +69,7 @@ func ProbeThroughWitnesses(transport rpc.Transport, witnesses, source *ring.Conf
 		pendingCount, hasAnswered := relayCount, false
 		for index := range relayCount {
 			relay := witnesses.Contact((slot*relayCount + index) % witnesses.Size())
-			pingContact(transport, ring.Contact{ID: source.Members[slot].ID, Relays: []ring.Contact{relay}}, func(isAnswer bool) {
+			pingContact(transport, ring.Contact{ID: source.Members[slot].ID, Relays: []ring.Contact{relay}}, callTimeout, func(isAnswer bool) {
 				pendingCount, hasAnswered = pendingCount-1, hasAnswered || isAnswer
 				if pendingCount == 0 {
 					finish(hasAnswered)
@@ -87,7 +88,7 @@ func (d *Driver) CheckReach(prefix keyspace.Prefix, onDone func(error)) {
 			onDone(err)
 			return
 		}
-		PingMembers(d.transport, reply.Draft, func(answered ring.Slots) {
+		PingMembers(d.transport, reply.Draft, callTimeout, func(answered ring.Slots) {
 			if missedCount := (reply.Probe.Members &^ answered).Count(); missedCount > reply.Draft.FaultLimit() {
 				err = fmt.Errorf("the supervisor reaches %d members of %s that the command does not: run it where it reaches them",
 					missedCount, reply.Draft.Ref)

@@ -16,9 +16,9 @@ import (
 // MembersFaultyFlag is in the advice of a refusal that Request.MembersFaulty would end.
 const MembersFaultyFlag = "--members-faulty"
 
-// startLastAttempt draws the witnesses first, because a supervisor that can draw them has refilled its registry, and
-// so knows the sealed groups that run.
-func (t *transfer) startLastAttempt() {
+// drawWitnesses precedes the last attempt, because a supervisor that can draw them has refilled its registry, and so
+// knows the sealed groups that run.
+func (t *transfer) drawWitnesses(onDrawn func()) {
 	t.retryStep(StepSample, t.prefix, func(onResult func(error)) {
 		t.driver.SampleWitnesses(t.prefix, func(witnesses *ring.Config, err error) {
 			if err != nil {
@@ -33,7 +33,19 @@ func (t *transfer) startLastAttempt() {
 			t.finishWithError(err)
 			return
 		}
-		t.sealSources(true)
+		onDrawn()
+	})
+}
+
+// confirmRollback repeats the checks of a loaded rollback, since members may have returned during the upload.
+func (t *transfer) confirmRollback() {
+	t.probeDeadline = 0
+	t.drawWitnesses(func() {
+		if len(t.plan.listProofs(t.prefix)) == t.sealedProofCount {
+			t.checkSupply(true)
+		} else {
+			t.sealSources(true)
+		}
 	})
 }
 
@@ -63,39 +75,41 @@ func (t *transfer) confirmSilence(onConfirmed func()) {
 
 // probeSources passes the first failed check to onDone. The Config of a source is nil if no group was found.
 func (t *transfer) probeSources(groups []reset.Source, onDone func(error)) {
-	if len(groups) == 0 {
-		onDone(nil)
-		return
-	}
-	source := groups[0]
-	t.driver.ProbeFromSupervisor(t.witnesses, source.Config, func(supervisorResult message.ResetProbeResult, err error) {
-		if err != nil {
-			onDone(err)
-			return
-		}
-		t.probeFromLoader(source.Config, func(result message.ResetProbeResult) {
-			err := cmp.Or(t.checkProbe("command", source, result), t.checkProbe("supervisor", source, supervisorResult))
-			if err != nil {
-				onDone(err)
-				return
-			}
-			t.probeSources(groups[1:], onDone)
+	var firstErr error
+	runConcurrently(groups, func(source reset.Source, onProbed func(...reset.Source)) {
+		t.probeSource(source, func(err error) {
+			firstErr = cmp.Or(firstErr, err)
+			onProbed()
 		})
-	})
+	}, func() { onDone(firstErr) })
 }
 
-// probeFromLoader also asks the members of config, which may be nil, through the witnesses.
-func (t *transfer) probeFromLoader(config *ring.Config, onDone func(message.ResetProbeResult)) {
-	reset.Probe(t.Env, t.Node.Transport, t.Network.Timing, t.witnesses, config, func(result message.ResetProbeResult) {
-		if config == nil {
-			onDone(result)
-			return
+// probeSource asks the members of source from the supervisor, from the loader and through the witnesses, all at once.
+func (t *transfer) probeSource(source reset.Source, onDone func(error)) {
+	var own, supervisorResult message.ResetProbeResult
+	var supervisorErr error
+	pendingCount := 2
+	finishOne := func() {
+		pendingCount--
+		if pendingCount == 0 {
+			onDone(cmp.Or(supervisorErr, t.checkProbe("command", source, own), t.checkProbe("supervisor", source, supervisorResult)))
 		}
-		reset.ProbeThroughWitnesses(t.Node.Transport, t.witnesses, config, func(answered ring.Slots) {
-			result.Members |= answered
-			onDone(result)
-		})
+	}
+	t.driver.ProbeFromSupervisor(t.witnesses, source.Config, func(result message.ResetProbeResult, err error) {
+		supervisorResult, supervisorErr = result, err
+		finishOne()
 	})
+	reset.Probe(t.Env, t.Node.Transport, t.Network.Timing, t.witnesses, source.Config, func(result message.ResetProbeResult) {
+		own.Witnesses, own.Members = result.Witnesses, own.Members|result.Members
+		finishOne()
+	})
+	if source.Config != nil {
+		pendingCount++
+		reset.ProbeThroughWitnesses(t.Node.Transport, t.witnesses, source.Config, func(answered ring.Slots) {
+			own.Members |= answered
+			finishOne()
+		})
+	}
 }
 
 // checkProbe returns an error if prober reaches too few witnesses, or members of source that the loader has not read.

@@ -32,6 +32,8 @@ type transfer struct {
 	// deadline ends the wait for missing members.
 	deadline time.Duration
 	sources  reset.Sources
+	// sealedProofCount is the number of proofs that the plan had for the range when sources were found.
+	sealedProofCount int
 	// suppliers holds the sealed members of each old group that have supplied all their records, and supply grades them.
 	suppliers map[ring.Ref]ring.Slots
 	supply    supply
@@ -107,8 +109,8 @@ func (t *transfer) codeOpening(c *wire.Codec) {
 func (t *transfer) sealSources(isLastAttempt bool) {
 	t.reportStep(StepSeal, t.prefix)
 	t.driver.Seal(t.prefix, t.plan.listProofs(t.prefix), func(sources reset.Sources) {
-		t.sources = sources
 		t.plan.addProofs(sources.Proofs)
+		t.sources, t.sealedProofCount = sources, len(t.plan.listProofs(t.prefix))
 		t.checkSources(isLastAttempt)
 	})
 }
@@ -138,7 +140,7 @@ func (t *transfer) waitForMembers() {
 	t.Env.After(retryInterval, func() {
 		isLastAttempt := t.Env.Now() >= t.deadline
 		if isLastAttempt && t.MembersGone {
-			t.startLastAttempt()
+			t.drawWitnesses(func() { t.sealSources(true) })
 		} else {
 			t.fetchSealedProofs(t.prefix, func(error) { t.sealSources(isLastAttempt) })
 		}
@@ -288,13 +290,11 @@ func (t *transfer) loadRecords() {
 	}
 	t.startUpload(records, func() {
 		t.isLoaded = true
-		if t.outcome != OutcomeRollback {
+		if t.outcome == OutcomeRollback {
+			t.confirmRollback()
+		} else {
 			t.loadOrCommit()
-			return
 		}
-		// Members may have returned during the upload.
-		t.probeDeadline = 0
-		t.startLastAttempt()
 	})
 }
 
