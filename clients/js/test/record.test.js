@@ -7,7 +7,7 @@ import { test } from "node:test";
 
 import * as ed25519 from "@noble/ed25519";
 
-import { OwnerKey, decodeRecord, encodeRecord, hashRecord, verifyRecord } from "../dist/index.js";
+import { OwnerKey, decodeRecord, deriveAccount, encodeRecord, hashRecord, verifyRecord } from "../dist/index.js";
 import { buildSignedMessage } from "../dist/record.js";
 
 const vectors = JSON.parse(await readFile(new URL("../../../testdata/record_vectors.json", import.meta.url), "utf8"));
@@ -97,4 +97,27 @@ test("restricts the access list on Windows before it writes a key", { skip: proc
   await writeProgram("icacls.exe", "exit 1");
   await assert.rejects(key.save(`${path}2`));
   await assert.rejects(stat(`${path}2`), { code: "ENOENT" });
+});
+
+test("accepts the certificate of an earlier era only in revision 0", async () => {
+  /** @param {Uint8Array} message */
+  const signBytes = async (message) => Buffer.from(await ed25519.signAsync(message, key.exportSeed()));
+  const certified = Buffer.concat([
+    Buffer.from("pollen device certificate v1\0"),
+    Buffer.from(vectors.network_id, "hex"),
+    ed25519.utils.getExtendedPublicKey(key.exportSeed()).pointBytes,
+    Buffer.from("0000000000000003", "hex"),
+  ]);
+  const signature = (await signBytes(certified)).toString("base64");
+  /** @type {(sequence: bigint, generation: number | undefined) => Promise<void>} */
+  const verifyName = async (sequence, generation) => {
+    const certificate = { root: key.owner, device: key.owner, signature, generation };
+    const record = { ...key.sign(vectors.network_id, { name: "a", sequence }), owner: deriveAccount(key.owner), certificate };
+    record.signature = await signBytes(buildSignedMessage(vectors.network_id, record));
+    verifyRecord(vectors.network_id, decodeRecord(encodeRecord(record)));
+  };
+  await verifyName(3n << 38n, undefined);
+  await verifyName(1n << 52n, 3);
+  await assert.rejects(verifyName(1n << 52n, undefined), { code: "invalid" });
+  await assert.rejects(verifyName((1n << 52n) + (1n << 38n), 3), { code: "invalid" });
 });

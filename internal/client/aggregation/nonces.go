@@ -92,6 +92,8 @@ func (q *nonceQueue) startBatch() {
 		}
 		if era > knownEra && known != nil && result.record == known {
 			// Votes for older versions confirm known even if a rollback has lost it, so the next batch fetches the record.
+			batch.nonces = nil
+			q.removeFinished()
 			q.scheduleBatch(0)
 			return
 		}
