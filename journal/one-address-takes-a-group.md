@@ -45,6 +45,8 @@ The factor of about 1.3 in larger networks is that of perfect uptime, which the 
 | Only count a subnet's peers, up to 32 | Built. A subnet with 6.0% of the weight held 11.5% of the slots, because its 256 addresses are never used up, and the others are. Now 7.7% |
 | Put addresses into lists and configurations, and let members enforce the quota | Exact, but a new format and derivation, and it would publish every peer's address |
 
+Our first version looked a new member up only in the latest list. One that had joined from the list before, and had moved, freed its address (`TestMemberFromAReplacedListCountsAgainstItsListedAddress`).
+
 **Cost.** A public network on few addresses has smaller groups than before, and the peers of one address take turns. While a short list omits peers, the supervisor draws once in each heartbeat, and discards the sample unless it is better.
 Sample requests and replies between supervisors have one more field. The shards of a supervisor of the last release are not limited until it is upgraded.
 

@@ -34,6 +34,8 @@ type listing struct {
 	candidates []*ring.Contact
 	// listUsage is replaced with each list, so that a late result of a check changes nothing.
 	*listUsage
+	// usableLists holds the lists with sources, the latest first, from which the next configuration may take members.
+	usableLists []*listUsage
 	// sizeAtExtension is the size that the group had when list was signed, if list names former candidates. Otherwise it is zero.
 	sizeAtExtension int
 	// firstListNumber is set for a configuration that the supervisor created. Its first list
@@ -201,7 +203,8 @@ func (s *Supervisor) signList(g *group, drawn sample) {
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order}
 	g.candidates = admission.ArrangeCandidates(drawn.contacts, size)
-	g.listUsage = &listUsage{sample: g.candidates[:len(drawn.contacts)], sources: drawn.sources}
+	g.listUsage = &listUsage{number: number, sample: g.candidates[:len(drawn.contacts)], sources: drawn.sources}
+	g.rememberSources()
 	s.extendReserve(g)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {
 		g.list.Resize = ring.ResizePrepare

@@ -25,6 +25,8 @@ const (
 
 // listUsage is what the supervisor knows about the peers in the current list of a group.
 type listUsage struct {
+	// number is zero for the list of another supervisor.
+	number uint64
 	// sample holds the distinct peers of the list, in random order. It is nil while the list is unknown.
 	sample []*ring.Contact
 	// sources holds the address of each. It is nil in a closed network, and for the list of another supervisor.

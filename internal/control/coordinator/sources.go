@@ -12,14 +12,31 @@ import (
 // A member counts against the address from which it was sampled for as long as it holds its slot. The registry cannot
 // tell that address, because the member may have moved or ended its registration.
 
+// maxUsableLists bounds listing.usableLists for a group that uses none of them.
+const maxUsableLists = 8
+
+// rememberSources adds the current list of g to usableLists.
+func (g *group) rememberSources() {
+	if g.sources != nil {
+		g.usableLists = slices.Insert(g.usableLists[:min(len(g.usableLists), maxUsableLists-1)], 0, g.listUsage)
+	}
+}
+
+// forgetOlderSources removes the lists before the one that the configuration of g has used.
+func (g *group) forgetOlderSources() {
+	g.usableLists = slices.DeleteFunc(g.usableLists, func(usage *listUsage) bool { return usage.number < g.config().ListNumber })
+}
+
 // findSource returns the address for which one of origins has listed id, or else its registered one, or zero.
 func (s *Supervisor) findSource(id identity.ID, origins table) admission.Source {
 	for _, origin := range origins {
 		if source := origin.memberSources[id]; source != 0 {
 			return source
 		}
-		if index := slices.IndexFunc(origin.sample, func(listed *ring.Contact) bool { return listed.ID == id }); index >= 0 && origin.sources != nil {
-			return origin.sources[index]
+		for _, usage := range origin.usableLists {
+			if index := slices.IndexFunc(usage.sample, func(listed *ring.Contact) bool { return listed.ID == id }); index >= 0 {
+				return usage.sources[index]
+			}
 		}
 	}
 	if entry := s.registry.Find(id); entry != nil {

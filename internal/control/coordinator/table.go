@@ -125,6 +125,7 @@ func (s *Supervisor) storeProof(proof *ring.Proof) (g *group, displaced table) {
 	}
 	g.proof, g.ref, g.learnedAt, g.isRestored = proof, config.Ref, s.env.Now(), false
 	g.memberSources = memberSources
+	g.forgetOlderSources()
 	s.lastListNumber = max(s.lastListNumber, config.ListNumber)
 	return g, displaced
 }
