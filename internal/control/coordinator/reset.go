@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 )
 
@@ -56,6 +57,9 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 		}
 		s.store.Sync(func() { request.Reply(reply) })
 	}
+	if !s.network.Resets.HasLoader(request.From) && !request.Admit(overload.Work{Class: overload.ClassRead}) {
+		return
+	}
 	started, _ := s.groups.findOverlapping(m.Prefix)
 	switch {
 	case m.Step == message.ResetCheckReady:
@@ -84,7 +88,7 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 }
 
 func (s *Supervisor) listSealed(prefix keyspace.Prefix) *message.ResetReply {
-	reply := new(message.ResetReply)
+	reply := &message.ResetReply{WallTime: uint64(s.env.WallTime().Unix())}
 	for _, anchor := range s.anchors {
 		if !anchor.Prefix.Overlaps(prefix) || !s.network.Resets.IsReplaced(anchor.Ref) {
 			continue

@@ -6,6 +6,7 @@
 package reset
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -56,6 +57,8 @@ type Driver struct {
 	conflict        error
 	// supervisorIndex selects the supervisor that has last carried out a step.
 	supervisorIndex int
+	// supervisorTime is the latest wall time that a supervisor has reported, in Unix seconds.
+	supervisorTime uint64
 }
 
 // NewDriver returns the Driver of the reset in network.Resets that has loaderKey, which is also the key of transport.
@@ -103,6 +106,9 @@ func (t supervisorRelay) Call(to ring.Contact, m message.Message, options rpc.Ca
 
 // GetTransport returns a transport that also reaches the members that have lost all their relays.
 func (d *Driver) GetTransport() rpc.Transport { return d.transport }
+
+// HasPassed reports whether a supervisor has reported a wall time of at least expiresAt, which is in Unix seconds.
+func (d *Driver) HasPassed(expiresAt uint64) bool { return expiresAt <= d.supervisorTime }
 
 // CheckCurrent returns an error that wraps ring.ErrReset if a later reset shares a key with prefix.
 func (d *Driver) CheckCurrent(prefix keyspace.Prefix) error {
@@ -189,6 +195,9 @@ func (d *Driver) callSupervisor(request *message.ResetRequest, onReply func(*mes
 
 func (d *Driver) sendStep(supervisor ring.Contact, request *message.ResetRequest, onReply func(*message.ResetReply, error)) {
 	callInformed(d, supervisor, request, getTimeout(request.Step), func(reply *message.ResetReply, err error) {
+		if err == nil {
+			d.supervisorTime = cmp.Or(reply.WallTime, d.supervisorTime)
+		}
 		if err == nil && reply.Refusal != "" {
 			refusal := fmt.Errorf("%w: %s", ErrRefused, reply.Refusal)
 			err = errors.Join(refusal, d.CheckCurrent(request.Prefix), d.conflict)

@@ -14,7 +14,7 @@ import (
 type Source struct {
 	Config *ring.Config
 	Sealed ring.Slots
-	// Declined are the members that have answered, but may lack their records.
+	// Declined are the members that have dropped the configuration, and with it perhaps their records.
 	Declined ring.Slots
 	// IsOutdated is set if a proven configuration shows that Config has handed the range over. Its members may still
 	// hold records that no later group can supply.
@@ -206,7 +206,7 @@ func (s *search) sealMember(c *candidate, slot int, finish func(isSealed bool)) 
 			finish(false)
 			return
 		}
-		if !reply.IsSealed {
+		if reply.HasNoSlot {
 			c.declined = c.declined.With(slot)
 		}
 		s.describeAll(member, reply.Successors, func(isProven bool) {

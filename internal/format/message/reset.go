@@ -44,6 +44,8 @@ func (m *Seal) Code(c *wire.Codec) {
 type SealReply struct {
 	// IsSealed also says that the member has every record that it has stored in the configuration.
 	IsSealed bool
+	// HasNoSlot says that the member has dropped the configuration. A member with neither flag cannot supply it now.
+	HasNoSlot bool
 	// Activation is as in Update.
 	Activation []*ring.Certificate
 	// Successors name the later configurations that may have served the range. The member answers Describe for them.
@@ -52,7 +54,7 @@ type SealReply struct {
 
 // Code implements wire.Value.
 func (m *SealReply) Code(c *wire.Codec) {
-	c.Flags(&m.IsSealed)
+	c.Flags(&m.IsSealed, &m.HasNoSlot)
 	wire.SliceFunc(c, &m.Activation, ring.MaxPredecessors, wire.Ref[ring.Certificate])
 	wire.Slice(c, &m.Successors, MaxSealSuccessors)
 }
@@ -140,6 +142,8 @@ type ResetReply struct {
 	HasMore bool
 	Draft   *ring.Config
 	Probe   ResetProbeResult
+	// WallTime is the supervisor's, in Unix seconds, in the answer to ResetListSealed.
+	WallTime uint64
 }
 
 // Code implements wire.Value.
@@ -150,4 +154,5 @@ func (m *ResetReply) Code(c *wire.Codec) {
 	wire.Optional(c, &m.Draft)
 	wire.Uint(c, &m.Probe.Witnesses)
 	wire.Uint(c, &m.Probe.Members)
+	wire.Uint(c, &m.WallTime)
 }

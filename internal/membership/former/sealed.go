@@ -70,6 +70,7 @@ func (s *Sealed) handleSeal(request *rpc.Request, seal *message.Seal) {
 		return
 	}
 	m := s.sealSlot(config)
+	reply.HasNoSlot = m == nil
 	if m != nil {
 		reply.Activation = m.Activation
 		reply.IsSealed = seal.Commit == nil || s.commitSuccessor(seal.Commit)
@@ -78,7 +79,7 @@ func (s *Sealed) handleSeal(request *rpc.Request, seal *message.Seal) {
 		reply.Successors = append(reply.Successors, message.NewTag(successor.Config.Hash()))
 	}
 	if len(reply.Successors) > message.MaxSealSuccessors || s.options.Store.Err() != nil {
-		request.Reply(new(message.SealReply))
+		request.Reply(&message.SealReply{HasNoSlot: reply.HasNoSlot})
 		return
 	}
 	s.options.Store.Sync(func() { request.Reply(reply) })

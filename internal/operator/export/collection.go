@@ -81,8 +81,9 @@ func (*Collection) GetSourceState(*rpc.Request, statesync.Scope, keyspace.Prefix
 // colluders sign ever more records.
 func (c *Collection) AcceptRecord(r *record.Record, sources *ring.Config, slot int) bool {
 	_, byteCount := c.sync.Store.Usage(c.prefix)
+	hasExpired := c.client.HasPassed != nil && c.client.HasPassed(r.ExpiresAt)
 	return byteCount < maxQuotaMultiple*replica.DefaultLimits().MaxByteCount && r.Era() <= sources.Era &&
-		(!r.Pruned || c.client.pruner.MayBePruned(r.Key(), r.ExpiresAt, sources, slot))
+		(!r.Pruned || hasExpired || c.client.pruner.MayBePruned(r.Key(), r.ExpiresAt, sources, slot))
 }
 
 // ListSuspects implements statesync.Host.

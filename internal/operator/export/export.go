@@ -31,6 +31,9 @@ type Output func(exported archive.Range, records []*record.Record) error
 
 // Client reads ranges through a node. All methods run on the thread of its env.Env.
 type Client struct {
+	// HasPassed, if set, is a further clock by which a member may have erased a value. A sealed range has no network time.
+	HasPassed func(expiresAt uint64) bool
+
 	env     env.Env
 	network *ring.Network
 	node    *node.Node

@@ -1,11 +1,13 @@
 package loader
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"pollen.example/pollen/internal/format/archive"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/wire"
 )
 
 // listArchivedRanges returns the ranges of the archive that overlap prefix, and that anyone has supplied.
@@ -60,4 +62,18 @@ func (t *transfer) findArchivedGroupSize() (size int) {
 		size = max(size, int(archived.GroupSize))
 	}
 	return size
+}
+
+// hashArchive identifies the archive of the request by its manifest, or returns nil if there is none.
+func (l *loader) hashArchive() []byte {
+	if l.Archive == nil {
+		return nil
+	}
+	hash := sha256.Sum256(wire.Encode(&l.Archive.Manifest))
+	return hash[:]
+}
+
+// buildArchiveStateName returns the name under which the Workspace has hashArchive for the reset of the plan.
+func (l *loader) buildArchiveStateName() string {
+	return formatStateName("archive", l.plan.getNumber(), keyspace.Prefix{})
 }

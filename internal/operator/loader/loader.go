@@ -11,6 +11,7 @@
 package loader
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -149,6 +150,7 @@ func Start(options Options, onDone func([]Result, error)) {
 	l := &loader{Options: options, onDone: onDone, client: export.NewClient(options.Env, options.Network, options.Node)}
 	l.Prefixes = keyspace.Union(l.Prefixes)
 	l.driver = reset.NewDriver(l.Env, l.Node.Transport, l.Network, l.LoaderKey)
+	l.client.HasPassed = l.driver.HasPassed
 	l.Env.After(0, func() {
 		l.reportStep(StepSurvey, l.Prefixes[0])
 		l.fetchResets(l.beginRun)
@@ -165,17 +167,41 @@ func (l *loader) beginRun(known *ring.ResetList, conflicting []keyspace.Prefix) 
 	case isUnfinished && !slices.Equal(keyspace.Union(slices.Concat(l.Prefixes, l.plan.requested)), l.Prefixes):
 		l.finish(fmt.Errorf("%w: it has the ranges %s", ErrOtherReset, l.plan.requested))
 	case isUnfinished && !hasConflict && slices.Equal(l.Prefixes, l.plan.requested) && l.isPlanCurrent(known):
-		l.isResumed = true
-		l.publishResets(known)
-	default:
-		l.findUnfinishedRanges(known, func(unfinished []keyspace.Prefix) {
-			l.surveyRanges(
-				known,
-				slices.Concat(conflicting, unfinished),
-				func(ranges []plannedRange) { l.startRound(known, ranges) },
-			)
+		l.checkPlanProgress(func(isValid bool) {
+			l.isResumed = isValid
+			if isValid {
+				l.publishResets(known)
+			} else {
+				l.startNewPlan(known, conflicting)
+			}
 		})
+	default:
+		l.startNewPlan(known, conflicting)
 	}
+}
+
+func (l *loader) startNewPlan(known *ring.ResetList, conflicting []keyspace.Prefix) {
+	l.findUnfinishedRanges(known, func(unfinished []keyspace.Prefix) {
+		l.surveyRanges(known, slices.Concat(conflicting, unfinished), func(ranges []plannedRange) { l.startRound(known, ranges) })
+	})
+}
+
+// checkPlanProgress reports whether the groups that earlier runs have opened still stand for the request: they were
+// loaded with its archive, and still run. The Workspace may be left over from a reset long ago.
+func (l *loader) checkPlanProgress(onDone func(isValid bool)) {
+	var opened []keyspace.Prefix
+	for _, r := range l.plan.ranges {
+		if l.hasState(formatStateName(openingKind, l.plan.getNumber(), r.prefix)) {
+			opened = append(opened, r.prefix)
+		}
+	}
+	if saved, err := l.Workspace.Read(l.buildArchiveStateName()); err != nil || !bytes.Equal(saved, l.hashArchive()) {
+		onDone(false)
+		return
+	}
+	l.pollGroups(opened, func(polled []surveyed) {
+		onDone(!slices.ContainsFunc(polled, func(s surveyed) bool { return s.lacksQuorum() }))
+	})
 }
 
 // isPlanCurrent reports whether the reset of the plan has this loader's key, and no later one in list overlaps it.
@@ -198,6 +224,9 @@ func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
 	if err == nil {
 		l.plan = plan{requested: l.Prefixes, resets: list, ranges: ranges, proofs: l.plan.proofs}
 		err = l.savePlan()
+	}
+	if err == nil && l.Archive != nil {
+		err = l.Workspace.Write(l.buildArchiveStateName(), l.hashArchive())
 	}
 	if err != nil {
 		l.finish(err)

@@ -13,7 +13,7 @@ func (l *loader) checkBeforeSigning(polled []surveyed, onPassed func()) {
 	var named, silent, sampled []keyspace.Prefix
 	for _, s := range polled {
 		switch {
-		case s.route == nil || s.answerCount < s.route.Config().Quorum():
+		case s.lacksQuorum():
 			silent = append(silent, s.prefix)
 		case s.servingCount >= s.route.Config().Quorum():
 			sampled = l.Prefixes

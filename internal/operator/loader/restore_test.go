@@ -1,6 +1,7 @@
 package loader_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/format/archive"
 	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/storage/store"
@@ -163,4 +165,47 @@ func TestRestoreKeepsTheLaterWritesOfPeersThatStartLate(t *testing.T) {
 	o.runAtStep(loader.StepSample, func() { o.RestartPeers(o.Peers) })
 	o.requireReset(request, loader.OutcomeComplete, loader.OutcomeComplete)
 	o.RequireAllSaved()
+}
+
+func TestRollbackReadsErasedValuesAlthoughTheClockOfTheCommandIsBehind(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
+	request, members := buildRestore(o.exportNetwork()), o.listMembers(0)
+	o.WriteAll()
+	cluster.CrashPeers(members[1:])
+	for index := range 200 {
+		draft := record.Record{Name: fmt.Sprint("expired", index), Sequence: 1, ExpiresAt: uint64(o.WallTime().Unix()), Value: []byte("v")}
+		expired, err := record.Sign(draft, o.Parameters.ID, cluster.OwnerKey)
+		require.NoError(t, err)
+		_, err = members[0].Groups.Store().Put(expired.Prune())
+		require.NoError(t, err)
+	}
+	o.runAtStep(loader.StepSurvey, func() { o.host.SetClockOffset(-time.Hour) })
+	o.requireReset(request, loader.OutcomeRollback)
+	require.EqualValues(t, 1, o.results[0].MemberCount)
+	o.RequireAllSaved()
+}
+
+// An earlier run with the same flags was killed just after it had opened its group.
+func TestLeftoverStateReplacesNoLaterRestore(t *testing.T) {
+	slowtest.Skip(t)
+	for name, hasNewArchive := range map[string]bool{"same archive, lost group": false, "other archive": true} {
+		t.Run(name, func(t *testing.T) {
+			o := startOperator(t, 4*groupSize, 0, shortenHeartbeat)
+			request := buildRestore(o.exportNetwork())
+			later, expected := request, loader.OutcomeRollback
+			if hasNewArchive {
+				o.WriteAll()
+				later.Archive, expected = o.exportNetwork(), loader.OutcomeComplete
+				cluster.CrashPeers(o.listMembers(0))
+			}
+			o.killReset(request, string(loader.StepOpen), virtual.DefaultDelay/2)
+			o.RunFor(time.Minute)
+			if !hasNewArchive {
+				cluster.CrashPeers(o.listMembers(0))
+			}
+			o.requireReset(later, expected)
+			o.RequireAllSaved()
+		})
+	}
 }

@@ -128,7 +128,7 @@ func (t *transfer) checkProbe(prober string, source reset.Source, result message
 	// operator can tell them apart. They then get one more attempt.
 	isFaulty := t.MembersFaulty && missed.Count() <= config.FaultLimit()
 	if missed != 0 && (!isFaulty || t.probeDeadline == 0) {
-		hint := "run the command where it reaches them"
+		hint := "check their disks and this machine's clock, and run the command where it reaches them"
 		if !t.MembersFaulty && missed.Count() <= config.FaultLimit() {
 			hint += ", or pass " + MembersFaultyFlag + " if they withhold their records"
 		}

@@ -10,6 +10,7 @@ import (
 
 	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -203,4 +204,32 @@ func TestMembersThatWithholdTheirRecordsBlockARollbackUntilTheyAreDeclaredFaulty
 	o.requireReset(request, loader.OutcomeRollback)
 	o.EndPartition()
 	o.RequireAllSaved()
+}
+
+func TestMembersWithFullDisksDoNotCountAsGone(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
+	request, members := buildRestore(o.exportNetwork()), o.listMembers(0)
+	o.WriteAll()
+	for _, member := range members {
+		member.Disk.Capacity = 1
+	}
+	require.Error(t, o.Put("refused"))
+	require.ErrorContains(t, o.runReset(request), "check their disks")
+	for _, member := range members {
+		member.Disk.Capacity = 0
+	}
+	o.requireReset(request, loader.OutcomeComplete)
+	o.RequireAllSaved()
+}
+
+// No datagram crosses the partition, so the operator's side sees exactly what it would after the loss of the members.
+func TestKnownBugCompletePartitionPassesForALoss(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 2*groupSize, 0, shortenHeartbeat)
+	o.cutUplink(o.listMembers(0))
+	err := o.runReset(discardRequest)
+	knownbug.ExpectFailure(t, "was discarded", func(t require.TestingT) {
+		require.Error(t, err, "a running group was discarded")
+	}, func() { o.requireOutcomes(loader.OutcomeDiscarded) })
 }

@@ -274,6 +274,10 @@ func (l *loader) addStalledRanges(known *ring.ResetList, ranges []plannedRange, 
 	})
 }
 
+func (s *surveyed) lacksQuorum() bool {
+	return s.route == nil || s.answerCount < s.route.Config().Quorum()
+}
+
 func (s *surveyed) isStalled() bool {
 	if s.route == nil {
 		return false
