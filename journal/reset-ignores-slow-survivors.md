@@ -1,0 +1,11 @@
+# N5: a rollback ignored slow survivors
+
+**Found** by a model tester on real processes. Two survivors with 12,000 records and 20,000 bytes/s were reported as "0 of 7".
+
+**Cause.** A read ended after 20 s without a new record, and the first record comes after the whole list of keys. Each attempt began anew, and the loader then tolerated the survivors as colluders ([J2](reset-unread-survivors.md)).
+
+**Fix.** Each listed entry earns 25 ms, counted from the last verified progress. Only as many entries count as are stored, and 65,536 more. So a colluder that lists for ever adds about 27 minutes to a read, however many of them take turns. Counting every reply as progress would have given it 20 s for each of 65,000 subtrees. A member below 3 KB/s can still miss the limit, and then blocks the rollback.
+
+**Cost.** That delay by a colluder, also in `pollen export`.
+
+**Test.** `TestRollbackReadsSurvivorsOnSlowUplinks`. Its first version passed without the fix, because it ended the limit before the commit, which read the survivors again.
