@@ -1,8 +1,10 @@
 package group
 
 import (
+	"net/netip"
 	"slices"
 
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -15,11 +17,20 @@ import (
 
 // Limits on fetching descriptions of unknown configurations.
 const (
-	maxPendingDescribes  = 16
-	maxDescribesPerPeer  = 2
-	maxIgnoredTags       = 64
-	descriptionReplySize = 3500
+	// Strangers get maxPendingDescribes together, and maxDescribesPerSource for one address. Known senders need neither.
+	maxPendingDescribes   = 256
+	maxDescribesPerSource = 16
+	maxDescribesPerPeer   = 2
+	maxIgnoredTags        = 64
+	descriptionReplySize  = 3500
 )
+
+// descriptionSource is the peer that is asked for a description. network is the source of its datagrams, and zero if it
+// is known or has sent none.
+type descriptionSource struct {
+	id      identity.ID
+	network netip.Prefix
+}
 
 // Learn takes note of a verified proof from outside the group protocol.
 func (g *Manager) Learn(proof *ring.Proof) {
@@ -181,7 +192,7 @@ func (g *Manager) join(v *view) *membership {
 
 // requestDescription fetches the configuration tag from a peer, unless it arrives by itself.
 func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
-	if source, isPending := g.describing[tag]; isPending && source != from.ID {
+	if source, isPending := g.describing[tag]; isPending && source.id != from.ID {
 		// A new member is told only once, so a silent source must not hide the other senders.
 		overload.StartTimer(g.env, g.transport, 2*timing.FastTick, overload.Fallback, func() {
 			if g.describing[tag] == source {
@@ -190,17 +201,24 @@ func (g *Manager) requestDescription(tag message.Tag, from ring.Contact) {
 			}
 		})
 	}
-	if !g.mayDescribe(tag, from.ID) {
+	if !g.needsDescription(tag) {
 		return
 	}
-	g.describing[tag] = from.ID
+	source, isKnown := descriptionSource{id: from.ID}, g.isKnownSender(from.ID)
+	if !isKnown {
+		source.network = ratelimit.GetSource(g.transport.GetLink(from.ID).Source)
+	}
+	if !g.hasDescribeCapacity(source) {
+		return
+	}
+	g.describing[tag] = source
 	g.env.After(timing.DescribeDelay, func() {
 		if g.isFullyKnown(tag) {
 			delete(g.describing, tag)
 			return
 		}
 		// Anybody can mention an unknown tag.
-		options := rpc.CallOptions{Timeout: timing.RoundTimeout, ReplySize: descriptionReplySize, IsNamedByRequester: !g.isKnownSender(from.ID), TestsMTU: true}
+		options := rpc.CallOptions{Timeout: timing.RoundTimeout, ReplySize: descriptionReplySize, IsNamedByRequester: !isKnown, TestsMTU: true}
 		rpc.Call(g.transport, from, &message.Describe{Tag: tag}, options, func(description *message.Description, err error) {
 			delete(g.describing, tag)
 			if err != nil || message.NewTag(description.Config.Hash()) != tag || g.verifyDescription(description) != nil {
@@ -222,20 +240,25 @@ func (g *Manager) isFullyKnown(tag message.Tag) bool {
 	return v != nil && v.proof != nil && v.isComplete()
 }
 
-func (g *Manager) mayDescribe(tag message.Tag, from identity.ID) bool {
-	if _, pending := g.describing[tag]; pending || len(g.describing) >= maxPendingDescribes || g.isFullyKnown(tag) {
+func (g *Manager) needsDescription(tag message.Tag) bool {
+	if _, pending := g.describing[tag]; pending || g.isFullyKnown(tag) {
 		return false
 	}
-	if ignoredAt, found := g.ignoredTags.Get(tag); found && g.env.Now()-ignoredAt < g.timing.Tick {
-		return false
-	}
-	pendingCount := 0
-	for _, source := range g.describing {
-		if source == from {
-			pendingCount++
+	ignoredAt, found := g.ignoredTags.Get(tag)
+	return !found || g.env.Now()-ignoredAt >= g.timing.Tick
+}
+
+func (g *Manager) hasDescribeCapacity(source descriptionSource) bool {
+	peerCount, networkCount := 0, 0
+	for _, other := range g.describing {
+		if other.id == source.id {
+			peerCount++
+		}
+		if other.network == source.network {
+			networkCount++
 		}
 	}
-	return pendingCount < maxDescribesPerPeer
+	return peerCount < maxDescribesPerPeer && (!source.network.IsValid() || networkCount < maxDescribesPerSource && len(g.describing) < maxPendingDescribes)
 }
 
 func (g *Manager) verifyDescription(description *message.Description) error {

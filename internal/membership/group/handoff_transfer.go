@@ -14,7 +14,7 @@ import (
 func (g *Manager) startTransferServices(options Options) {
 	g.transfers = statesync.New(statesync.Options{
 		Env: g.env, Transport: g.transport, Mux: options.Mux, Store: g.store, NetworkID: g.network.ID, Host: g,
-		OnTransfer: g.recordTransfer,
+		OnTransfer: g.recordTransfer, IsKnownSender: g.isKnownSender,
 	})
 	g.checkpoints = checkpoint.New(checkpoint.Options{Sync: g.transfers, Key: g.key, RestartDelay: g.timing.Grace, Retention: g.timing.Retention})
 }

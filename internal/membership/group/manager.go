@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -85,10 +86,12 @@ type Manager struct {
 	learners         *candidates.Learners
 	lists            *candidates.Lists
 
-	describing  map[message.Tag]identity.ID
+	describing  map[message.Tag]descriptionSource
 	ignoredTags *lru.Cache[message.Tag, time.Duration]
 	retention   *retention.Collector
 	counters    Counters
+	// knownSenderBudgets holds the bucket of knownSenderRate for each sender.
+	knownSenderBudgets *lru.Cache[identity.ID, ratelimit.Bucket]
 }
 
 // New restores the memberships in options.Store and starts them.
@@ -100,11 +103,12 @@ func New(options Options) (*Manager, error) {
 			timing: timing.NewIntervals(options.Network.Timing.Heartbeat),
 		},
 		views:           map[message.Tag]*view{},
-		describing:      map[message.Tag]identity.ID{},
+		describing:      map[message.Tag]descriptionSource{},
 		skipsSupervisor: options.SkipsSupervisor,
 	}
 	g.transport = relayingTransport{options.Transport, g}
 	g.ignoredTags = lru.New[message.Tag, time.Duration](maxIgnoredTags)
+	g.knownSenderBudgets = lru.New[identity.ID, ratelimit.Bucket](maxKnownSenderBudgets)
 	g.detector = detector.New(detector.Options{
 		Env: g.env, Transport: g.transport, OnChange: g.scheduleTicks, OnOverdue: g.handleOverdueProbe,
 		Heartbeat: g.timing.Heartbeat, OverdueDelay: g.timing.Overdue, ProbeTimeout: g.timing.Probe,

@@ -114,6 +114,8 @@ type Request struct {
 	Address netip.AddrPort
 	// Verified reports whether the sender has shown that it receives at Address.
 	Verified bool
+	// Size is that of the encoded Message, in bytes.
+	Size int
 	// Credit limits the bytes, at the IP layer, that the handler may send to addresses that the request names. It is
 	// three times the request's share of its datagram, and zero if that was relayed.
 	Credit  int
@@ -146,6 +148,8 @@ type Link struct {
 	LastReceived, LastSent time.Duration
 	// Address is the latest verified address of the peer.
 	Address netip.AddrPort
+	// Source is the source address of the peer's latest datagram, which may be spoofed or that of a relay.
+	Source netip.AddrPort
 	// FailureCount is the number of calls that timed out since LastReceived.
 	FailureCount int
 }

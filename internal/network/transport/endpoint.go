@@ -206,7 +206,7 @@ func (t *Endpoint) GetLink(id identity.ID) rpc.Link {
 	if peer := t.links.find(id); peer != nil {
 		view = rpc.Link{
 			RTT: peer.rtt.smoothed, LastReceived: peer.lastReceived, LastSent: peer.lastSent,
-			Address: peer.address, FailureCount: peer.failureCount,
+			Address: peer.address, Source: peer.source, FailureCount: peer.failureCount,
 		}
 	}
 	if peer := t.findEphemeralLink(id); peer != nil {

@@ -23,6 +23,8 @@ type link struct {
 	lastReceived, lastSent time.Duration
 	// usedAt is the time of the latest lookup in the linkTable.
 	usedAt time.Duration
+	// source is that of the latest datagram, also of a relayed one.
+	source netip.AddrPort
 	// linkConfirmedAt is the latest time at which the peer is known to have had the link ID.
 	linkConfirmedAt time.Duration
 	rtt             rttEstimate

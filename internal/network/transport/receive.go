@@ -71,7 +71,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 	now := t.env.Now()
 	t.failureCount = 0
 	peer = t.links.retain(peer)
-	peer.lastReceived, peer.linkConfirmedAt, peer.failureCount = now, now, 0
+	peer.lastReceived, peer.linkConfirmedAt, peer.failureCount, peer.source = now, now, 0, via.address
 	peer.mtu.isRequested = frames[0].kind == kindLowMTU
 	if len(datagram) >= packet.MaxSize-frameHeaderSize {
 		t.mtu.failureCount, t.mtu.fullArrivedAt = 0, now

@@ -68,7 +68,7 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 	if _, isPing := m.(*message.Ping); isPing {
 		s.deadline = noDeadline
 	}
-	s.request = rpc.Request{From: in.peer.id, Message: m, Reply: discardReply, IsOneWay: in.kind != kindRequest, Admission: s}
+	s.request = rpc.Request{From: in.peer.id, Size: len(payload), Message: m, Reply: discardReply, IsOneWay: in.kind != kindRequest, Admission: s}
 	if in.via.relay == nil {
 		s.request.Address, s.request.Verified = in.via.address, in.peer.isVerifiedAt(in.via.address, now)
 		s.request.Credit = amplificationFactor * in.size

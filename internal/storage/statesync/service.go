@@ -18,6 +18,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/base/ratelimit"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
@@ -80,6 +81,8 @@ type Options struct {
 	Store     *store.Store
 	NetworkID [32]byte
 	Host      Host
+	// IsKnownSender, if set, selects the members of related groups, whose comparisons go before those of strangers.
+	IsKnownSender func(identity.ID) bool
 	// OnTransfer, if set, receives one key of each batch that a transfer has stored. It omits the sessions
 	// of a Repairer, which find new records for as long as clients write.
 	OnTransfer func(keyspace.Key)

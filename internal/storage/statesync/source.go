@@ -82,6 +82,8 @@ type comparedSnapshot struct {
 	index       store.Index
 	sourceState uint8
 	takenAt     time.Duration
+	// isKnown is the result of Options.IsKnownSender.
+	isKnown bool
 }
 
 // selectSnapshot returns the same state for all requests of a recent comparison that starts with a sketch. If the store
@@ -94,11 +96,32 @@ func (s *Service) selectSnapshot(requester identity.ID, m *message.SummaryReques
 			return snapshot
 		}
 	}
-	snapshot := comparedSnapshot{requester, m.Salt, s.Store.Snapshot(), sourceState, now}
-	if m.SymbolStart == 0 && m.SymbolEnd > 0 && len(s.snapshots) < maxSnapshotCount {
+	snapshot := comparedSnapshot{requester, m.Salt, s.Store.Snapshot(), sourceState, now, s.IsKnownSender != nil && s.IsKnownSender(requester)}
+	if m.SymbolStart == 0 && m.SymbolEnd > 0 && (len(s.snapshots) < maxSnapshotCount || snapshot.isKnown && s.evictSnapshot(requester)) {
 		s.snapshots = append(s.snapshots, snapshot)
 	}
 	return snapshot
+}
+
+// evictSnapshot makes room for a known requester. It removes the oldest snapshot of a stranger, or else of the
+// requester that has the most, if that would still have no fewer.
+func (s *Service) evictSnapshot(requester identity.ID) bool {
+	counts, evictedIndex := map[identity.ID]int{}, slices.IndexFunc(s.snapshots, func(other comparedSnapshot) bool { return !other.isKnown })
+	if evictedIndex < 0 {
+		largest := requester
+		for _, other := range s.snapshots {
+			counts[other.requester]++
+			if counts[other.requester] > counts[largest] {
+				largest = other.requester
+			}
+		}
+		if counts[largest] <= counts[requester]+1 {
+			return false
+		}
+		evictedIndex = slices.IndexFunc(s.snapshots, func(other comparedSnapshot) bool { return other.requester == largest })
+	}
+	s.snapshots = slices.Delete(s.snapshots, evictedIndex, evictedIndex+1)
+	return true
 }
 
 // GetSourceState is Host.GetSourceState, except that a corrupt store refuses.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
@@ -47,4 +48,31 @@ func TestSnapshotKeepsTheStateOfItsSource(t *testing.T) {
 	syncgroup.PutRecords(peers{source}, syncgroup.SignRecords(t, 1, 1, 0)...)
 	source.SourceState = statesync.SourceRunning
 	require.EqualValues(t, statesync.SourceRefused, requestState())
+}
+
+func TestStrangersAndFaultyMembersLeaveSnapshotsForOtherMembers(t *testing.T) {
+	for _, isFaultyMember := range []bool{false, true} {
+		source := syncgroup.New(t, 1).AddPeer()
+		member, faulty := identity.ID{1}, identity.ID{2}
+		source.IsKnownSender = func(id identity.ID) bool { return id == member || id == faulty }
+		requestDigest := func(from identity.ID, salt int) (digest message.Fingerprint) {
+			request := &message.SummaryRequest{SymbolEnd: 1, Salt: [8]byte{byte(salt), byte(salt >> 8)}}
+			source.Mux.Dispatch(&rpc.Request{From: from, Message: request, Reply: func(reply message.Message) { digest = reply.(*message.Summary).Digest }})
+			return digest
+		}
+		fillSnapshots := func(firstSalt int) {
+			for salt := firstSalt; salt < firstSalt+1000; salt++ {
+				if isFaultyMember {
+					requestDigest(faulty, salt)
+				} else {
+					requestDigest(identity.ID{3, byte(salt), byte(salt >> 8)}, salt)
+				}
+			}
+		}
+		fillSnapshots(0)
+		expected := requestDigest(member, 0)
+		fillSnapshots(1000)
+		syncgroup.PutRecords(peers{source}, syncgroup.SignRecords(t, 1, 1, 0)...)
+		require.Equal(t, expected, requestDigest(member, 0), "faulty member: %t", isFaultyMember)
+	}
 }
