@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
 // startFlood adds one flooder, and lets the queues fill.
@@ -50,5 +51,26 @@ func TestFloodOfWritesToForwardDoesNotDisplaceWrites(t *testing.T) {
 	})
 	for index := range 5 {
 		require.NoError(t, c.Write(c.AddReader(proof), c.SignValue(fmt.Sprint("key", index), 1)))
+	}
+}
+
+// Each address sends each monitor one write a second, which claims to have begun.
+func TestFloodOfWritesFromManyAddressesDoesNotStopWrites(t *testing.T) {
+	slowtest.Skip(t)
+	c := static.New(t)
+	members := c.AddMembers(64)
+	static.PutBehindNAT(members[16:]...)
+	proof := c.StartGroup("*", 1, members)
+	for range 25 {
+		c.AddFlooder(proof, time.Second, &message.Write{
+			QueryHeader: message.QueryHeader{Ref: proof.Config().Ref, Forward: message.AllOtherSlots},
+			Records:     []*record.Record{c.Sign(record.Record{Name: "flood", Sequence: 1, Value: make([]byte, 1000)})},
+		})
+	}
+	c.RunFor(25 * time.Second)
+	for index := range 6 {
+		startedAt := c.Now()
+		require.NoError(t, c.Write(c.AddReader(proof), c.SignValue(fmt.Sprint("key", index), 1)))
+		require.Less(t, c.Now()-startedAt, 5*time.Second)
 	}
 }

@@ -28,12 +28,17 @@ const (
 	ClassDirectWrite
 	// ClassLearner is the copy of a range for a candidate, while its group has slack. It yields to all other work.
 	ClassLearner
+	// ClassExcessWrite replaces both classes of writes for a source that keeps asking despite refusals.
+	ClassExcessWrite
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
 // IsCopy reports whether c is the class of a copy of a range.
 func (c Class) IsCopy() bool { return c == ClassBulk || c == ClassLearner }
+
+// IsWrite reports whether c is a class of other peers' writes.
+func (c Class) IsWrite() bool { return c == ClassWrite || c == ClassDirectWrite || c == ClassExcessWrite }
 
 // MaxLevel is the highest Work.Level.
 const MaxLevel = 127
@@ -90,8 +95,18 @@ const (
 // Gate is the admission rule. The zero Gate is ready for use.
 type Gate struct {
 	usage [math.MaxUint8 + 1]ratelimit.Bucket
-	// refusals is nil until the first one.
-	refusals *[refusalBucketCount]ratelimit.Bucket
+	// refusals counts those of reads, and writeRefusals those of writes. Each is nil until the first one.
+	refusals, writeRefusals *[refusalBucketCount]ratelimit.Bucket
+}
+
+// SelectClass returns the class of work for address. A new write is admitted only beside a short queue. The writes of a
+// flood claim to have begun, and would keep that queue long, so they wait in a class of their own.
+func (g *Gate) SelectClass(now time.Duration, address AddressHash, work Work) Class {
+	if work.Class.IsWrite() && !work.IgnoresUplink && g.writeRefusals != nil &&
+		g.writeRefusals[address%refusalBucketCount].GetBacklog(now) > sourceBudget.ComputeCost(sourceBudget.Burst) {
+		return ClassExcessWrite
+	}
+	return work.Class
 }
 
 // Admit reports whether to do work that waits for delay, for the processor or the uplink. The limit
@@ -123,12 +138,15 @@ func (g *Gate) Admit(now time.Duration, address AddressHash, work Work, delay, l
 // CountRefusal handles work that was refused for lack of upload. Many sources that each stay within their budgets
 // can fill the uplink with reads, and only their repetitions tell them from new clients.
 func (g *Gate) CountRefusal(now time.Duration, address AddressHash, work Work) {
-	if work.Class != ClassRead {
+	refusals := &g.refusals
+	if work.Class.IsWrite() {
+		refusals = &g.writeRefusals
+	} else if work.Class != ClassRead {
 		return
 	}
-	if g.refusals == nil {
-		g.refusals = new([refusalBucketCount]ratelimit.Bucket)
+	if *refusals == nil {
+		*refusals = new([refusalBucketCount]ratelimit.Bucket)
 	}
-	bucket, cost := &g.refusals[address%refusalBucketCount], sourceBudget.ComputeCost(refusalFactor*min(work.Bytes, minFanoutBytes))
+	bucket, cost := &(*refusals)[address%refusalBucketCount], sourceBudget.ComputeCost(refusalFactor*min(work.Bytes, minFanoutBytes))
 	bucket.Charge(now, min(cost, sourceBudget.ComputeCost(2*sourceBudget.Burst)-bucket.GetBacklog(now)))
 }

@@ -11,6 +11,7 @@ var classWeights = [ClassCount]int{
 	ClassDirectWrite: 1,
 	ClassBulk:        4,
 	ClassLearner:     1,
+	ClassExcessWrite: 1,
 }
 
 func getWeight(classIndex int) int { return classWeights[Class(classIndex)%ClassCount] }

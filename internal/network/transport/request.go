@@ -28,11 +28,12 @@ type servedRequest struct {
 // Admit implements rpc.Admission.
 func (s *servedRequest) Admit(work overload.Work) bool {
 	t := s.endpoint
+	now, address := t.env.Now(), t.limits.hashAddress(s.via.address)
+	work.Class = t.gate.SelectClass(now, address, work)
 	var delay time.Duration
 	if !work.IgnoresUplink {
 		delay = t.estimateDelay(getRemoteFlow(work.Class, s.source), work.Bytes+work.AnnouncedBytes)
 	}
-	now, address := t.env.Now(), t.limits.hashAddress(s.via.address)
 	canFinish := delay+t.uplink.pacer.EstimateDelay(now, work.Bytes) < s.deadline-now
 	isShort := work.MaxUplinkDelay == 0 || delay <= work.MaxUplinkDelay
 	if !canFinish || !isShort || !t.gate.Admit(now, address, work, max(delay, t.env.GetReceiveDelay()), t.GetLoadDelay()) {
@@ -53,7 +54,7 @@ func (s *servedRequest) assignFlow(x *transfer) {
 		x.flow.Class = s.class
 	}
 	x.flow = getRemoteFlow(x.flow.Class, s.source)
-	if x.kind == kindReply && (s.class == overload.ClassWrite || s.class == overload.ClassDirectWrite) {
+	if x.kind == kindReply && s.class.IsWrite() {
 		// Votes do not wait behind the copies of their write.
 		x.flow.Source = ^s.source
 	}
