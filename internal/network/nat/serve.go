@@ -66,7 +66,8 @@ func (m *Monitor) reserveDialMapping(request *rpc.Request) bool {
 
 // countAffordableCopies returns how many datagrams with m the request may cause to be sent to address, which it has named.
 func countAffordableCopies(request *rpc.Request, address netip.AddrPort, m message.Message) int {
-	if !rpc.IsInScope(request.Address.Addr(), address.Addr()) {
+	// The scope of a relayed request is unknown.
+	if !request.Address.IsValid() || !rpc.IsInScope(request.Address.Addr(), address.Addr()) {
 		return 0
 	}
 	return request.Credit / packet.GetIPSize(address, packet.MaxOverhead+frameOverhead+len(message.Encode(m)))

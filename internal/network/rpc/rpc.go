@@ -117,7 +117,7 @@ type Request struct {
 	// Size is that of the encoded Message, in bytes.
 	Size int
 	// Credit limits the bytes, at the IP layer, that the handler may send to addresses that the request names. It is
-	// three times the request's share of its datagram, and zero if that was relayed.
+	// three times the request's share of its datagram. Calls on its behalf through named relays use it up.
 	Credit  int
 	Message message.Message
 	// Reply sends a reply, at once or later, and several times for a stream. It does nothing

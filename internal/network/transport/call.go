@@ -169,7 +169,7 @@ func (t *Endpoint) transmitRequest(c *call) {
 	}
 	t.dropFailedWideReplies(c)
 	c.request.isWide = t.shouldRequestFullFragments(c)
-	via, selected := c.choosePath(), allFragments
+	via, selected := t.limitNamedRelay(c, c.choosePath()), allFragments
 	if c.attemptCount > 0 {
 		selected, c.request.longHeader = c.request.selectLastFragment(t.applyMTU(c.peer, via)), true
 	}

@@ -22,7 +22,7 @@ type incoming struct {
 	via path
 	// call is set for a response.
 	call *call
-	// size is the share of a direct datagram that the frame accounts for, in bytes at the IP layer.
+	// size is the share of its datagram that the frame accounts for, in bytes at the IP layer.
 	size int
 }
 

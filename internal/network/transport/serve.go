@@ -69,9 +69,9 @@ func (t *Endpoint) deliverRequest(in *incoming, payload []byte) {
 		s.deadline = noDeadline
 	}
 	s.request = rpc.Request{From: in.peer.id, Size: len(payload), Message: m, Reply: discardReply, IsOneWay: in.kind != kindRequest, Admission: s}
+	s.request.Credit = amplificationFactor * in.size
 	if in.via.relay == nil {
 		s.request.Address, s.request.Verified = in.via.address, in.peer.isVerifiedAt(in.via.address, now)
-		s.request.Credit = amplificationFactor * in.size
 	}
 	if in.kind == kindRequest {
 		s.request.Reply = s.sendReply

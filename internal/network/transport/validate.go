@@ -189,6 +189,27 @@ func (t *Endpoint) sendWithinCredit(entry *queueEntry) {
 	t.sendChallenge(hop, address)
 }
 
+// limitNamedRelay returns via for an attempt of c. A relay that a request has named may be any victim, so it counts as
+// a source address until it has proved it. Its credit comes from that request.
+func (t *Endpoint) limitNamedRelay(c *call, via path) path {
+	hop := via.relay
+	if c.cause == nil || !c.options.IsNamedByRequester || hop == nil || via.isReturn || hop.isVerifiedAt(via.address, t.env.Now()) {
+		return via
+	}
+	if hop.candidate != via.address {
+		hop.candidate, hop.credit = via.address, 0
+	}
+	// One datagram gets an answer from a working relay. The others wait for that, and leave the credit to other relays.
+	if env.TryStartInterval(t.env, &hop.creditedAt, challengeInterval) {
+		size := len(c.request.payload) + envelopeSize + packet.MaxOverhead + frameHeaderSize + 2*cookieFrameSize
+		required := packet.GetIPSize(via.address, size) + packet.GetIPSize(via.address, challengeSize)
+		granted := min(max(required-hop.credit, 0), c.cause.request.Credit)
+		hop.credit, c.cause.request.Credit = hop.credit+granted, c.cause.request.Credit-granted
+	}
+	via.isReturn = true
+	return via
+}
+
 // releaseDeferred sends the frames that waited for the verified address of peer.
 func (t *Endpoint) releaseDeferred(peer *link) {
 	entries := t.deferred.remove(peer.id)
