@@ -4,6 +4,7 @@ package rpc
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -166,9 +167,12 @@ func (x *Mux) Dispatch(request *Request) {
 	}
 }
 
-// Handle sets the handler of the message type M.
+// Handle sets the handler of the message type M. It panics unless handlerLimits states what bounds the work for M.
 func Handle[M message.Message](x *Mux, handler func(*Request, M)) {
 	var zero M
+	if !hasLimit(zero) {
+		panic(fmt.Sprintf("message %q has a handler but no limit: add it to handlerLimits in package rpc", message.GetType(zero).Name))
+	}
 	x.handlers[message.GetType(zero).Kind] = func(request *Request) { handler(request, request.Message.(M)) }
 }
 
