@@ -23,6 +23,7 @@ func init() {
 	register[Introduction](12, "introduction", PriorityMembership)
 	register[Busy](13, "busy", PriorityControl)
 	register[PathTest](14, "path_test", PriorityMembership)
+	register[IPv6Address](15, "ipv6_address", PriorityMembership)
 }
 
 // Ping is a request that the transport itself answers with Pong.
@@ -36,6 +37,15 @@ type PathTest struct{}
 
 // Code implements wire.Value.
 func (*PathTest) Code(*wire.Codec) {}
+
+// IPv6Address asks a peer where it accepts streams over IPv6. The transport answers with the same message.
+type IPv6Address struct {
+	// Address is zero in the request, and if the peer has none.
+	Address netip.AddrPort
+}
+
+// Code implements wire.Value.
+func (m *IPv6Address) Code(c *wire.Codec) { c.Address(&m.Address) }
 
 // Pong answers Ping.
 type Pong struct {

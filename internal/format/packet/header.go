@@ -47,9 +47,6 @@ const (
 	// FormOutbound carries a datagram from a gateway to its destination, and FormInbound back.
 	FormOutbound Form = 0x2b
 	FormInbound  Form = 0x2c
-	// FormIPv6Query asks a destination, through a gateway, for a FormIPv6Answer with its IPv6 address.
-	FormIPv6Query  Form = 0x2d
-	FormIPv6Answer Form = 0x2e
 )
 
 // GetVersion returns the version of the sender of a FormIdentity.

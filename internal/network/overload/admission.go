@@ -38,7 +38,9 @@ const (
 func (c Class) IsCopy() bool { return c == ClassBulk || c == ClassLearner }
 
 // IsWrite reports whether c is a class of other peers' writes.
-func (c Class) IsWrite() bool { return c == ClassWrite || c == ClassDirectWrite || c == ClassExcessWrite }
+func (c Class) IsWrite() bool {
+	return c == ClassWrite || c == ClassDirectWrite || c == ClassExcessWrite
+}
 
 // MaxLevel is the highest Work.Level.
 const MaxLevel = 127

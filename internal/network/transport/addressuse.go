@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
+	"pollen.example/pollen/internal/format/identity"
 )
 
 const (
@@ -21,6 +22,8 @@ type addressUse struct {
 	sentAt, receivedAt time.Duration
 	// chosenAt is the time of the latest request to the address that no other peer has directed there.
 	chosenAt time.Duration
+	// chosenID is the peer that this request has expected there.
+	chosenID identity.ID
 }
 
 func (s *socketState) openAddressUse(address netip.AddrPort) *addressUse {

@@ -65,6 +65,8 @@ type socketState struct {
 	handler func(*rpc.Request)
 	// resetCounter may be nil.
 	resetCounter ResetCounter
+	// getIPv6Address may be nil.
+	getIPv6Address func() netip.AddrPort
 	// isAddressAllowed is that of the Options.
 	isAddressAllowed func(netip.Addr) bool
 

@@ -17,7 +17,9 @@ import (
 func callThroughNamedRelays(n *testNetwork, server, requester *testPeer, relays []ring.Contact, callCount int) (answerCount int) {
 	requester.Call(server.getContact(), newPayload(200), rpc.CallOptions{Once: true}, func(message.Message, error) {})
 	n.RunFor(pathLifetime + time.Second)
-	n.shouldDrop = func(sent virtual.Packet) bool { return sent.From == server.host.Address() && sent.To == requester.host.Address() }
+	n.shouldDrop = func(sent virtual.Packet) bool {
+		return sent.From == server.host.Address() && sent.To == requester.host.Address()
+	}
 	options := rpc.CallOptions{Timeout: 3 * time.Second, OnBehalfOf: server.requests[0], IsNamedByRequester: true}
 	for range callCount {
 		server.Call(ring.Contact{ID: requester.Self(), Relays: relays}, newPayload(90), options, func(_ message.Message, err error) {

@@ -98,6 +98,8 @@ func (t *Endpoint) runHandler(request *rpc.Request) {
 		})
 	case *message.PathTest:
 		answerPathTest(request)
+	case *message.IPv6Address:
+		t.answerIPv6Request(request)
 	case *message.Heartbeat:
 	case *message.IntroductionRequest:
 		t.introducePeers(request, m.Target)

@@ -210,7 +210,7 @@ func (t *Endpoint) transmit(first *outgoing, now time.Duration) (size int) {
 	use := t.openAddressUse(first.address)
 	use.sentAt = now
 	if first.transfer.hasChosenDestination && !first.isReturn {
-		use.chosenAt = max(now, 1)
+		use.chosenAt, use.chosenID = max(now, 1), first.hop.id
 	}
 	t.env.Send(first.address, datagram)
 	return size

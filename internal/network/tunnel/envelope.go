@@ -25,9 +25,6 @@ func (p *envelope) Code(c *wire.Codec) {
 	switch p.kind {
 	case packet.FormProbe, packet.FormEcho:
 		return
-	case packet.FormIPv6Query, packet.FormIPv6Answer:
-		c.Address(&p.address)
-		return
 	case packet.FormAddressed:
 		c.Address(&p.address)
 		c.Require(p.address.IsValid(), "packet has no address")
@@ -43,7 +40,7 @@ func (p *envelope) encode() []byte { return wire.Append(nil, p) }
 
 // parseEnvelope returns false for anything but a valid envelope, such as a datagram of the transport.
 func parseEnvelope(data []byte) (envelope, bool) {
-	if len(data) == 0 || packet.Form(data[0]) < packet.FormProbe || packet.Form(data[0]) > packet.FormIPv6Answer {
+	if len(data) == 0 || packet.Form(data[0]) < packet.FormProbe || packet.Form(data[0]) > packet.FormInbound {
 		return envelope{}, false
 	}
 	var p envelope

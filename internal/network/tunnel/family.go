@@ -46,26 +46,22 @@ func (p *pool) findIPv6Gateway(destination netip.AddrPort) {
 			}
 		}
 	case !isIPv4(stream.remote) && !env.IsRecent(p.queriedAt, p.Now(), ipv6QueryInterval):
-		p.queried, p.queriedAt = destination, p.Now()
-		// The address makes the query as large as its answer.
-		p.send(destination, (&envelope{kind: packet.FormIPv6Query, address: stream.remote}).encode())
+		p.queriedAt = p.Now()
+		// The transport is in the middle of sending.
+		p.After(0, func() {
+			p.endpoint.RequestIPv6Address(destination, func(address netip.AddrPort) { p.handleIPv6Answer(destination, address) })
+		})
 	}
 }
 
-// answerIPv6Query tells the process behind alias where it can dial the local peer, if it can.
-func (t *Tunnel) answerIPv6Query(alias netip.AddrPort) {
-	if t.options.GetIPv6Address == nil {
+// handleIPv6Answer dials the address that the peer at from has named. One peer gets one stream.
+func (p *pool) handleIPv6Answer(from, address netip.AddrPort) {
+	isDialled := slices.ContainsFunc(p.streams, func(s *outgoingStream) bool { return s.namedBy == from || s.remote == address })
+	if isDialled || isIPv4(address) || packet.IsAlias(address) || !rpc.IsInScope(from.Addr(), address.Addr()) {
 		return
 	}
-	if address := t.options.GetIPv6Address(); address.IsValid() {
-		t.endpoint.QueueDatagram(alias, (&envelope{kind: packet.FormIPv6Answer, address: address}).encode(), alias)
-	}
-}
-
-// handleIPv6Answer dials address, if from is the peer that was asked.
-func (s *outgoingStream) handleIPv6Answer(from, address netip.AddrPort) {
-	if from == s.queried && !isIPv4(address) && !packet.IsAlias(address) && rpc.IsInScope(from.Addr(), address.Addr()) {
-		s.queried = netip.AddrPort{}
-		s.dialIfUseful(address)
+	p.dialIfUseful(address)
+	if stream := p.findStream(address); stream != nil {
+		stream.namedBy = from
 	}
 }

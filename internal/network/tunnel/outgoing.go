@@ -29,6 +29,8 @@ type outgoingStream struct {
 	dialledAt, probedAt, handshakeTime time.Duration
 	// isShared marks the supervisor and the bootstrap peers, which every blocked process dials.
 	isShared bool
+	// namedBy is the IPv4 address of the peer that has named remote, or zero.
+	namedBy netip.AddrPort
 	// gatewayUntil is the time until which the stream is one of the gateways.
 	gatewayUntil time.Duration
 	idle         idleTimer
@@ -86,13 +88,8 @@ func (s *outgoingStream) HandleFrame(frame []byte) {
 }
 
 func (s *outgoingStream) deliverDatagram(from netip.AddrPort, datagram []byte) {
-	switch p, isEnvelope := parseEnvelope(datagram); {
-	case !isEnvelope:
-		s.pinDestination(from)
-		s.endpoint.Receive(from, datagram)
-	case p.kind == packet.FormIPv6Answer:
-		s.handleIPv6Answer(from, p.address)
-	}
+	s.pinDestination(from)
+	s.endpoint.Receive(from, datagram)
 }
 
 func (s *outgoingStream) HandleClose() {

@@ -33,8 +33,7 @@ type pool struct {
 	pins    *lru.Cache[netip.AddrPort, pin]
 	dials   ratelimit.Bucket
 	onOpen  func(remote netip.AddrPort)
-	// queried is the destination that was asked for its IPv6 address at queriedAt.
-	queried   netip.AddrPort
+	// queriedAt is when a destination was last asked for its IPv6 address.
 	queriedAt time.Duration
 }
 

@@ -16,7 +16,6 @@
 //	0x28, 0x29  probe, echo        no fields; over UDP or on a stream
 //	0x2a        addressed          destination or source address, datagram; on a stream
 //	0x2b, 0x2c  outbound, inbound  circuit ID, datagram; over UDP between gateway and destination
-//	0x2d, 0x2e  IPv6 query, answer address; in place of a datagram, between a client and a destination
 package tunnel
 
 import (
@@ -56,6 +55,9 @@ type Endpoint interface {
 	QueueDatagram(to netip.AddrPort, datagram []byte, requester netip.AddrPort)
 	// IsChosenDestination reports whether the local process calls address by its own choice.
 	IsChosenDestination(address netip.AddrPort) bool
+	// ServeIPv6Address sets the answer to RequestIPv6Address, which asks a chosen destination. onAnswer needs an authentic reply.
+	ServeIPv6Address(getAddress func() netip.AddrPort)
+	RequestIPv6Address(destination netip.AddrPort, onAnswer func(netip.AddrPort))
 	// ChargeOverhead counts byteCount bytes against the upload limit.
 	ChargeOverhead(byteCount int)
 	// SetLowMTUCondition makes both ends leave space for an envelope while isLowMTU returns true.
@@ -102,6 +104,7 @@ func New(options Options) *Tunnel {
 func (t *Tunnel) Attach(endpoint Endpoint) {
 	t.endpoint = endpoint
 	endpoint.SetLowMTUCondition(t.isForwardedOverIPv6)
+	endpoint.ServeIPv6Address(t.options.GetIPv6Address)
 	if t.options.Streams != nil && t.options.Role != RoleClient {
 		t.options.Streams.Listen(t.server.accept)
 	}
@@ -142,19 +145,9 @@ func (t *Tunnel) Receive(from netip.AddrPort, datagram []byte) {
 	case p.kind == packet.FormProbe:
 		t.endpoint.QueueDatagram(from, []byte{byte(packet.FormEcho)}, from)
 	case p.kind == packet.FormOutbound && t.options.Role == RolePeer:
-		t.receiveOutbound(t.aliases.add(circuit{from, p.circuit}), p.datagram)
+		t.endpoint.Receive(t.aliases.add(circuit{from, p.circuit}), p.datagram)
 	case p.kind == packet.FormInbound:
 		t.server.forwardInbound(from, &p)
-	}
-}
-
-// receiveOutbound handles a datagram that a gateway has forwarded for the process behind alias.
-func (t *Tunnel) receiveOutbound(alias netip.AddrPort, datagram []byte) {
-	switch p, isEnvelope := parseEnvelope(datagram); {
-	case !isEnvelope:
-		t.endpoint.Receive(alias, datagram)
-	case p.kind == packet.FormIPv6Query:
-		t.answerIPv6Query(alias)
 	}
 }
 
