@@ -24,6 +24,8 @@ type publicNetwork struct {
 	// sentBytes and receivedBytes are at the IP layer, and destinations holds the addresses that each host has sent to.
 	sentBytes, receivedBytes map[netip.Addr]int
 	destinations             map[netip.AddrPort]map[netip.AddrPort]bool
+	// isFiltered, if set, selects the addresses that receive only from their destinations.
+	isFiltered func(netip.AddrPort) bool
 }
 
 type publicPeer struct {
@@ -47,7 +49,9 @@ func newPublicNetwork(t *testing.T) *publicNetwork {
 		n.sentBytes[sent.From.Addr()] += size
 		n.receivedBytes[sent.To.Addr()] += size
 		n.destinations[sent.From][sent.To] = true
-		n.Deliver(virtual.DefaultDelay, sent)
+		if n.isFiltered == nil || !n.isFiltered(sent.To) || n.destinations[sent.To][sent.From] {
+			n.Deliver(virtual.DefaultDelay, sent)
+		}
 	})
 	n.RunFor(time.Second)
 	return n
@@ -173,4 +177,38 @@ func TestHouseholdsBehindOneCarrierAddressAllGetDialBacks(t *testing.T) {
 	n.RunFor(callTimeout)
 	assert.Equal(t, len(dialers)*householdCount, dialedCount)
 	assert.Len(t, arrivals, len(dialers)*householdCount)
+}
+
+// Half of the households have a forwarded port, which only dial-backs can show.
+func TestFullGroupBehindOneCarrierAddressFindsItsContactsWhenAllPeersRestart(t *testing.T) {
+	const serverCount, householdCount, carrierIndex = 12, 2 * ring.MaxGroupSize, 100
+	n := newPublicNetwork(t)
+	n.isFiltered = func(address netip.AddrPort) bool {
+		return address.Addr() == makePublicAddress(carrierIndex, 0).Addr() && address.Port()%2 == 0
+	}
+	for range 2 {
+		var peers []*publicPeer
+		var seedPeers []ring.Contact
+		var monitors []*Monitor
+		for index := range serverCount {
+			server := n.addPeer(index, 1)
+			New(server.host, server, server.mux, Options{PublicAddress: server.contact.Address})
+			peers, seedPeers = append(peers, server), append(seedPeers, server.contact)
+		}
+		for port := range householdCount {
+			household := n.addPeer(carrierIndex, 1000+port)
+			peers = append(peers, household)
+			monitors = append(monitors, New(household.host, household, household.mux, Options{FindSeedPeers: func(int) []ring.Contact { return seedPeers }}))
+		}
+		n.RunFor(2 * time.Second)
+		for port, monitor := range monitors {
+			contact, isDetermined := monitor.Contact()
+			require.True(t, isDetermined, "household %d", port)
+			require.Equal(t, port%2 == 1, contact.IsReachable(), "household %d", port)
+			require.Len(t, contact.Relays, map[bool]int{true: 1, false: ring.MaxRelays}[contact.IsReachable()], "household %d", port)
+		}
+		for _, peer := range peers {
+			peer.host.Kill()
+		}
+	}
 }
