@@ -46,8 +46,6 @@ type link struct {
 	candidate    netip.AddrPort
 	credit       int
 	challengedAt time.Duration
-	// creditedAt is when the request of another peer last gave credit to this relay.
-	creditedAt time.Duration
 
 	// cookie is the peer's latest offer, until the peer shows that it has verified the local
 	// address. acceptedAt is the time of the latest of these two events.

@@ -54,3 +54,15 @@ func TestNamedRelayThatAnswersCarriesAllCalls(t *testing.T) {
 		assert.Equal(t, 32, callThroughNamedRelays(n, server, requester, relays, 32))
 	}
 }
+
+func TestCallAfterAnOutageOfTheRequesterStillPassesItsRelay(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	server, requester, relay := n.addPeer(0), n.addPeer(0), n.addPeer(0)
+	requester.Send(relay.getContact(), &message.Heartbeat{})
+	relays := []ring.Contact{relay.getContact()}
+	require.Zero(t, callThroughNamedRelays(n, server, requester, relays, 1))
+	n.RunFor(pathLifetime)
+	n.restartPeer(requester, 10)
+	options := rpc.CallOptions{OnBehalfOf: server.requests[0], IsNamedByRequester: true}
+	require.NoError(t, n.runCall(server, ring.Contact{ID: requester.Self(), Relays: relays}, newPayload(90), options).err)
+}

@@ -199,12 +199,17 @@ func (t *Endpoint) limitNamedRelay(c *call, via path) path {
 	if hop.candidate != via.address {
 		hop.candidate, hop.credit = via.address, 0
 	}
-	// One datagram gets an answer from a working relay. The others wait for that, and leave the credit to other relays.
-	if env.TryStartInterval(t.env, &hop.creditedAt, challengeInterval) {
+	// The relay answers a challenge also while the requester is offline, and that releases the waiting datagrams.
+	credit, challengeCost := &c.cause.request.Credit, packet.GetIPSize(via.address, packet.MaxOverhead+cookieFrameSize)
+	if *credit >= challengeCost && env.TryStartInterval(t.env, &hop.challengedAt, challengeInterval) {
+		*credit -= challengeCost
+		t.queueChallenge(hop, via.address, packet.FormLong)
 		size := len(c.request.payload) + envelopeSize + packet.MaxOverhead + frameHeaderSize + 2*cookieFrameSize
-		required := packet.GetIPSize(via.address, size) + packet.GetIPSize(via.address, challengeSize)
-		granted := min(max(required-hop.credit, 0), c.cause.request.Credit)
-		hop.credit, c.cause.request.Credit = hop.credit+granted, c.cause.request.Credit-granted
+		required := max(packet.GetIPSize(via.address, size)+packet.GetIPSize(via.address, challengeSize)-hop.credit, 0)
+		// One datagram need not wait, if the credit still suffices to challenge the other relays.
+		if *credit >= required+len(c.contact.Relays)*challengeCost {
+			hop.credit, *credit = hop.credit+required, *credit-required
+		}
 	}
 	via.isReturn = true
 	return via
