@@ -6,9 +6,9 @@
 
 **Cause.** Only source addresses had a credit. A named relay counted as a published one, and got every retransmission.
 
-**Fix.** Until it has echoed a cookie, such a relay counts as a source address, with credit from the request that named it. It gets one datagram in 200 ms, so that a dead relay leaves credit for the next.
-The first answer through it verifies it, and releases the other calls.
+**Fix.** Until it has echoed a cookie, such a relay counts as a source address, with credit from the request that named it. It gets one challenge in 200 ms, and with it one datagram if that leaves credit to challenge the other relays.
+Its echo releases the other calls.
 
-**Cost.** Simultaneous first notifications through an unknown relay wait one round trip. A subscription of one key pays for about two attempts on unverified relays. If both fail, its renewal finds the change.
+**Cost.** Simultaneous first notifications through an unknown relay wait one round trip. So does one through a second unknown relay. A subscription of one key pays for about five challenges. If all fail, its renewal finds the change.
 
 **Tests.** `TestRelaysThatARequestNamesGetAtMostThreeTimesItsBytes` fails without the fix. `TestNamedRelayThatAnswersCarriesAllCalls` is the honest load.

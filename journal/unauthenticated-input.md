@@ -72,7 +72,7 @@ A "known" sender is a supervisor or a member of a related configuration, which i
 | `listing_request` | Anybody | Send a page | Admission, **after** an uncached listing is computed |
 | `write` | Anybody | Verify, store and forward | Admission, quotas and debts. [A flood has its own class](flood-of-writes.md) |
 | `write_stored` | Anybody | Notify subscribers earlier | One hint for each watched key |
-| `subscribe` | Anybody | Keep leases, and notify through named relays | Admission and [the credit](notifications-amplify.md). The table is limited **for each identity**; watchers then depend on their renewals |
+| `subscribe` | Anybody | Keep leases, and notify through named relays | Admission and [the credit](notifications-amplify.md). In a full table, [the largest source gives way](subscriptions-of-one-address.md) |
 | `notification` | Anybody; only a subscribed member has an effect | Acknowledge, and check the version | One check for each subscription |
 | `sign_request` | Anybody | Sign a vote; if relayed, send one heartbeat in scope | Admission; 188 mappings in 5 minutes, shared |
 | `attest_request` | Any direct address | Aggregate a key | A share of the budget; see the known issues |

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"cmp"
+	"container/list"
+	"net/netip"
 	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -32,6 +36,9 @@ type subscription struct {
 	request      *rpc.Request
 	subscribe    *message.Subscribe
 	cancelExpiry env.Cancel
+	// source is that of the request or of its relay, and element the entry in its list.
+	source  netip.Prefix
+	element *list.Element
 	// notified is the latest notification, and isNotifying says that it is not acknowledged yet.
 	notified    *message.Notification
 	isNotifying bool
@@ -55,6 +62,7 @@ type subscriptionTable struct {
 	count         int
 	countByClient map[identity.ID]int
 	byKey         map[keyspace.Key]*watchedKey
+	shares        subscriptionShares
 }
 
 func (t *subscriptionTable) list(key keyspace.Key) []*subscription {
@@ -73,17 +81,15 @@ func (t *subscriptionTable) find(key keyspace.Key, client identity.ID) *subscrip
 }
 
 // add starts a lease of key for request, in place of an earlier one of its sender, if the table has capacity. A replay changes nothing.
-func (t *subscriptionTable) add(key keyspace.Key, request *rpc.Request, subscribe *message.Subscribe) {
-	added := &subscription{key: key, request: request, subscribe: subscribe}
-	hasCapacity := t.count < maxSubscriptions && len(t.list(key)) < maxKeySubscriptions && t.countByClient[request.From] < message.MaxClientSubscriptions
-	if current := t.find(key, request.From); current != nil {
+func (t *subscriptionTable) add(key keyspace.Key, request *rpc.Request, subscribe *message.Subscribe, source netip.Prefix) {
+	added, current := &subscription{key: key, request: request, subscribe: subscribe, source: source}, t.find(key, request.From)
+	if current != nil {
 		if subscribe.Serial <= current.subscribe.Serial {
 			return
 		}
 		defer t.remove(current)
-		hasCapacity = true
 	}
-	if !hasCapacity || subscribe.LeaseSeconds == 0 {
+	if subscribe.LeaseSeconds == 0 || current == nil && (t.countByClient[request.From] >= message.MaxClientSubscriptions || !t.makeRoom(added)) {
 		return
 	}
 	if t.byKey == nil {
@@ -94,6 +100,7 @@ func (t *subscriptionTable) add(key keyspace.Key, request *rpc.Request, subscrib
 	}
 	added.cancelExpiry = t.env.After(subscribe.GetLease(), func() { t.remove(added) })
 	t.count++
+	t.shares.add(added)
 	t.countByClient[request.From]++
 	t.byKey[key].subscriptions = append(t.list(key), added)
 }
@@ -108,6 +115,7 @@ func (t *subscriptionTable) remove(removed *subscription) {
 	removed.cancelExpiry()
 	removed.cancelRetry.Stop()
 	t.count--
+	t.shares.remove(removed)
 	t.countByClient[client]--
 	if t.countByClient[client] == 0 {
 		delete(t.countByClient, client)
@@ -124,12 +132,12 @@ func (v *Replica) handleSubscribe(request *rpc.Request, subscribe *message.Subsc
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: acknowledgementSize, Level: overload.MaxLevel}) {
 		return
 	}
-	reply := new(message.SubscribeReply)
+	reply, source := new(message.SubscribeReply), ratelimit.GetSource(cmp.Or(request.Address, v.transport.GetLink(request.From).Source))
 	for index, state := range subscribe.States {
 		vote, _ := v.VoteOnRead(&message.Read{Key: state.Key})
 		isServed := v.isInformed(state.Key, vote)
 		if isServed || subscribe.LeaseSeconds == 0 {
-			v.subscriptions.add(state.Key, request, subscribe)
+			v.subscriptions.add(state.Key, request, subscribe, source)
 		}
 		if !isServed {
 			continue

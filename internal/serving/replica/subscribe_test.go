@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -60,4 +61,26 @@ func TestSilentSubscriberGetsFewNotifications(t *testing.T) {
 	}
 	sentCount := f.voter.transport.(*transport.Endpoint).Stats().TotalSent().Datagrams
 	require.True(t, sentCount >= message.MaxNotificationRelays && sentCount <= 2*message.MaxNotificationRelays, "%d datagrams", sentCount)
+}
+
+func TestIdentitiesOfOneAddressLeaveSubscriptionsForOthers(t *testing.T) {
+	const tableKeyCount = maxSubscriptions / maxKeySubscriptions
+	// The other address asks for the full key, or for a new one in the full table.
+	for keyCount, keyIndex := range map[int]int{1: 0, tableKeyCount: tableKeyCount} {
+		f, name := newFixture(t), fmt.Sprint(keyCount, " keys")
+		subscribe := func(client, keyIndex, sourceIndex int) (isSubscribed bool) {
+			from, key := identity.ID{byte(client), byte(client >> 8)}, record.DeriveKey(identity.ID{}, fmt.Sprint(keyIndex))
+			request := &message.Subscribe{LeaseSeconds: 60, States: []message.WatchedState{{Key: key}}}
+			f.mux.Dispatch(&rpc.Request{From: from, Address: virtual.MakeAddress(sourceIndex), Message: request, Reply: func(message.Message) {}})
+			return f.voter.subscriptions.find(key, from) != nil
+		}
+		for index := range keyCount * maxKeySubscriptions {
+			require.True(t, subscribe(index%maxKeySubscriptions, index/maxKeySubscriptions, 100), "%s: one address may use all free slots", name)
+		}
+		require.True(t, subscribe(1000, keyIndex, 101), name)
+		require.False(t, subscribe(1001, keyIndex, 100), name)
+		require.Equal(t, keyCount*maxKeySubscriptions, f.voter.subscriptions.count)
+		f.RunFor(time.Minute)
+		require.Empty(t, f.voter.subscriptions.shares.bySource)
+	}
 }
