@@ -99,3 +99,4 @@ A "known" sender is a supervisor or a member of a related configuration, which i
 ## Open
 
 The bold cells are leads that nobody has turned into a failure. Besides, a source that sends through many relays or gateways gets the budget of each.
+And the supervisor still sends its sealed challenges to a private or loopback address that a registrant publishes. Refusing those would also fail the honest peers on its own LAN, unless it compared them with the observed source.
