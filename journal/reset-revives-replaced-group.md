@@ -11,10 +11,10 @@
 | Distrust every group from before any earlier reset | Each rerun without its state would need `--accept-rollback` |
 | Sign `--members-gone` into the reset | The same for every run with that flag that is killed during its 330 s wait, when nothing can have opened |
 | A second reset with such a field, once the supply is known | It reads the members again, and loses those that ran only briefly |
-| An entry that invalidates nothing, just before the opening | Chosen. It also needs no new encoding |
+| An entry that invalidates nothing, just before the opening | Chosen |
 
 **Cost.** 38 bytes of the list for each such reset, so it holds about 500 repairs or rollbacks, or 330 discards, and still 950 complete resets.
 
-**Left open.** Earlier releases did not mark their resets. A group that they replaced still passes for complete if its successor and the supervisor's store are both lost. Distrusting all unmarked resets needs a way to tell the releases apart in the list.
+**Earlier releases** marked nothing, so each of their resets counts as marked. A bit above the number tells them apart, and leaves their signatures valid. If such a reset is unfinished and has lost its saved state, the rerun needs `--accept-rollback`.
 
-**Tests.** `TestGroupThatARestoreHasReplacedIsNoCompleteSource`, `TestResetFromAGroupThatARestoreHasReplacedIsARollback`, and `WEAK_FORCED_OPEN_UNMARKED` in `spec/reset_overlap.pml`.
+**Tests.** `TestGroupThatARestoreHasReplacedIsNoCompleteSource`, `TestResetFromAGroupThatARestoreHasReplacedIsARollback`, `TestOnlyMarkedAndEarlierResetsMayHaveForcedAGroupOpen`, and `WEAK_FORCED_OPEN_UNMARKED` in `spec/reset_overlap.pml`.

@@ -24,5 +24,5 @@ func (l *ResetList) IsForcedOpen(number uint32) bool {
 	}
 	later := resets[index+1:]
 	next := slices.IndexFunc(later, func(r Reset) bool { return r.LoaderKey == resets[index].LoaderKey })
-	return next >= 0 && len(later[next].Ranges) == 0
+	return !resets[index].MarksForcedOpen || next >= 0 && len(later[next].Ranges) == 0
 }

@@ -59,6 +59,8 @@ type Reset struct {
 	LoaderKey identity.ID
 	// Ranges are disjoint. An entry without any is the result of AppendForcedOpen.
 	Ranges []ResetRange
+	// MarksForcedOpen is false if the loader was of a release without AppendForcedOpen.
+	MarksForcedOpen bool
 }
 
 // GetFirstGeneration returns the generation of the first configurations of r.
@@ -93,7 +95,17 @@ func compareResets(a, b Reset) int {
 
 // Code implements wire.Value.
 func (r *Reset) Code(c *wire.Codec) {
-	wire.Uint(c, &r.Number)
+	// MarksForcedOpen is the bit above the number, so that earlier lists keep their encoding and their signature.
+	const marksBit = 1 << 32
+	packed := uint64(r.Number)
+	if r.MarksForcedOpen {
+		packed |= marksBit
+	}
+	wire.Uint(c, &packed)
+	if c.IsDecoding() {
+		c.Require(packed < 2*marksBit, "reset number has unknown flags")
+		r.Number, r.MarksForcedOpen = uint32(packed), packed&marksBit != 0
+	}
 	r.LoaderKey.Code(c)
 	wire.Slice(c, &r.Ranges, MaxResetListSize/2)
 }
@@ -246,7 +258,7 @@ func (l *ResetList) Append(
 		return nil, err
 	}
 	number := max(l.GetLastNumber()+1, uint32(min(max(0, now.Unix()), maxClockResetNumber)))
-	return l.appendEntry(networkID, rootKey, Reset{number, loaderKey, slices.Clone(ranges)})
+	return l.appendEntry(networkID, rootKey, Reset{Number: number, LoaderKey: loaderKey, Ranges: slices.Clone(ranges), MarksForcedOpen: true})
 }
 
 func (l *ResetList) appendEntry(networkID [32]byte, rootKey *identity.Key, entry Reset) (*ResetList, error) {

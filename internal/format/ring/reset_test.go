@@ -136,7 +136,7 @@ func TestNoClockMakesOneHistoryOfResetsDisplaceAnother(t *testing.T) {
 func TestResetListNeedsTheRootKeyOfItsNetwork(t *testing.T) {
 	s := newResetSigner(t)
 	list := s.append(nil, 100, 0, "1*")
-	widened := &ResetList{[]Reset{{100, list.Resets[0].LoaderKey, []ResetRange{{}}}}, list.Signature}
+	widened := &ResetList{[]Reset{{100, list.Resets[0].LoaderKey, []ResetRange{{}}, true}}, list.Signature}
 	otherRoot := Network{ID: s.network.ID, RootKey: identity.GenerateKey(s.random).ID()}
 	for network, list := range map[*Network]*ResetList{
 		&s.network: widened, &otherRoot: list, {RootKey: s.network.RootKey}: list, {ID: s.network.ID}: list,
