@@ -146,10 +146,10 @@ func (s *search) isOutdated(c *candidate) bool {
 	return s.restrictToRange(c.Config).IsCoveredBy(taken)
 }
 
-// findBoundPrefix returns the range of config, or its parent during a merge. A later era of the sibling ends a merge.
+// findBoundPrefix returns the range of config, or its parent during a merge.
 func (s *search) findBoundPrefix(config *ring.Config) keyspace.Prefix {
 	isMerging := config.MergePrepared || config.Origin == ring.OriginMergeRelease
-	if isMerging && s.network.Resets.GetEra(config.Prefix.Sibling()) <= config.Era {
+	if isMerging && !s.network.Resets.HasEndedMerge(config) {
 		return config.Prefix.Parent()
 	}
 	return config.Prefix

@@ -17,3 +17,8 @@ func (c *Config) WasSplitAfter(previous Ref) bool {
 	index := len(c.SplitEpochs) - 1 - laterSplitCount
 	return index >= 0 && previous.GetSplitEpoch() < c.SplitEpochs[index]
 }
+
+// HasEndedMerge reports whether a reset has given the sibling of config a later era, in which the two cannot merge.
+func (l *ResetList) HasEndedMerge(config *Config) bool {
+	return l.GetEra(config.Prefix.Sibling()) > config.Era
+}

@@ -57,7 +57,8 @@ func (p *Planner) allowsResize(transition message.Transition) bool {
 	lacksReservation := p.Merge.getSiblingGeneration() > config.ReservedGeneration()
 	switch transition {
 	case message.TransitionSplit:
-		return !config.MergePrepared && config.Prefix.Length < ring.MaxDepth && IsResizeOrdered(config, p.List, ring.ResizeSplit)
+		isMerging := config.MergePrepared && !p.Network.Resets.HasEndedMerge(config)
+		return !isMerging && config.Prefix.Length < ring.MaxDepth && IsResizeOrdered(config, p.List, ring.ResizeSplit)
 	case message.TransitionAbsorb:
 		if config.MergePrepared || config.Prefix.IsUpperHalf() {
 			return lacksReservation && (config.MergePrepared || p.mayStartMerge())
@@ -90,7 +91,7 @@ func (p *Planner) deriveResize(transition message.Transition) *ring.Config {
 	next := draftSuccessor(p.Config)
 	switch transition {
 	case message.TransitionSplit:
-		next.Origin, next.Prefix = ring.OriginSplit, next.Prefix.Extend(0, 1)
+		next.Origin, next.Prefix, next.MergePrepared = ring.OriginSplit, next.Prefix.Extend(0, 1), false
 		next.SplitEpochs = append(slices.Clip(next.SplitEpochs), next.GetSplitEpoch())
 	case message.TransitionAbsorb:
 		next.MergePrepared = !next.Prefix.IsUpperHalf()

@@ -271,3 +271,18 @@ func TestArchiveOfAGroupRestoresAnEraThatTheListLacks(t *testing.T) {
 	require.Equal(t, source.Ranges[0].RecordCount, o.results[0].RecordCount)
 	require.EqualValues(t, 1, o.file.Resets.GetMinEra(wholeRing[0]))
 }
+
+func TestHalfSplitsAfterADiscardHasEndedItsMerge(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 50, 1, shortenHeartbeat)
+	_, upper := o.separateHalves()
+	cluster.CrashPeers(upper)
+	o.prepareMerge()
+	o.requireReset(buildDiscard(upperHalf), loader.OutcomeDiscarded)
+	o.RunFor(time.Minute)
+	lower := o.FindHealthyGroup(lowerHalf[0])
+	require.True(t, lower.MergePrepared)
+	o.SendList(lower, ring.ResizeSplit, o.ListMembers(lower))
+	require.False(t, o.WaitUntilHealthy(time.Minute, cluster.HasGroupCount(3))[0].MergePrepared)
+	o.requireSavedIn(lowerHalf)
+}
