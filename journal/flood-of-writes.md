@@ -18,6 +18,6 @@ Lowering the flood's limit to 50 ms would not do: it asks so often that it takes
 | 60 addresses, every 20 s | not run | none failed, 0.5 s |
 
 **Cost.** An honest address that a leader refuses about seven times within half a minute, such as a busy carrier address in an overload, gets the lower weight until it slows down. Nothing is refused for that alone.
-A relay of 078f0318 queues the new class as reads. Hundreds of addresses that each ask rarely look like honest writers, as they do for reads. We did not measure that.
+Hundreds of addresses that each ask rarely look like honest writers, as they do for reads. We did not measure that.
 
 **Test.** `TestFloodOfWritesFromManyAddressesDoesNotStopWrites`.

@@ -13,7 +13,7 @@ A gateway cannot claim a loopback, private or alias source that it could not hav
 **Considered.** The tester proposed to pin only after an authentic reply. A gateway can seal a datagram under a key of its own for any claimed source, so "authentic" proves nothing there. Requiring a reply
 to a call would not pin during an address challenge, which is what pins are for. One gateway for each source address would leave a network on one host a single gateway.
 
-**Cost.** The envelopes 0x2d and 0x2e are gone, and message 15 is new. Between this build and 078f0318, a process with only IPv6 finds no further gateways, and uses the bootstrap peers.
+**Cost.** The envelopes 0x2d and 0x2e are gone, and message 15 is new, in a release that raises the datagram version anyway.
 A gateway that echoes probes and drops the rest still holds its quarter of the destinations for 20 minutes, as designed.
 
 **Tests.** `TestGatewayCannotCaptureDestinationsByClaimingTheirAddresses`, `TestGatewayCannotClaimALocalSource` and `TestGatewayCannotNameFurtherGateways` fail without the fix.
