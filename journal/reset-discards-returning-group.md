@@ -10,6 +10,8 @@
 - An era was signed at the end of the round, which other ranges can delay by hours. The silent ranges are now asked again if any other has finished after them.
 - Survivors that returned during the upload of a rollback were committed but not read, unless they raised the supply to the next level. The check now runs again before the commit.
 
+**What failed.** In campaign seed 265 at 512b592a, a colluder alone knew a merge, and described it without its predecessors. A transfer of one half never meets the other, so it demanded a rollback. It now needs only the predecessor of its own half: `TestColludersThatOmitThePredecessorsOfAMergeBlockNoResetOfAHalf`.
+
 **Cost.** The second check of a rollback first took 18 s, which brought a test of real processes to 111 of its 120 s. It now only pings, unless someone answers, and all probes run at once: 97 s, against 93 s before (one run each, on a busy machine).
 
 **Tests.** `TestGroupThatReturnsToARestoredSupervisorIsNotDiscardedWithItsSibling`, `TestGroupThatReturnsWhileAnotherRangeLoadsIsNotDiscarded`, `TestSurvivorThatReturnsDuringTheLoadOfARollbackIsRead`, and three weak variants of `spec/reset_scope.pml`.

@@ -130,6 +130,24 @@ func TestColludersThatOmitThePredecessorOfASuccessorBlockNoReset(t *testing.T) {
 	c.RequireAllSaved()
 }
 
+// The loader reads each half by itself, and so never meets the other predecessor of the merge.
+func TestColludersThatOmitThePredecessorsOfAMergeBlockNoResetOfAHalf(t *testing.T) {
+	c := startRing(t, 30, 1)
+	lower, upper := c.FindHealthyGroup(lowerHalf), c.FindHealthyGroup(upperHalf)
+	merged := *lower
+	merged.Origin, merged.Prefix, merged.Epoch = ring.OriginMerge, wholeRing, max(lower.Epoch, upper.Epoch)+1
+	merged.Predecessors = []ring.Hash{lower.Hash(), upper.Hash()}
+	nameSuccessorInSeals(c, ring.Countersign(c.SupervisorKey, &merged))
+	restartWithFirstFile(c, c.ListMembers(lower)[:1])
+	c.RunFor(5 * time.Second)
+
+	l := c.SignReset(nil, wholeRing, 0)
+	l.Publish()
+	l.Prefix = lowerHalf
+	require.Equal(t, groupSize, l.Seal())
+	require.Len(t, l.Sources.Groups, 2)
+}
+
 // A replay finds the records of the load replaced, and the sealed members released.
 func TestReplayedRequestsOfALoaderChangeNothing(t *testing.T) {
 	slowtest.Skip(t)

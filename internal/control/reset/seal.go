@@ -232,6 +232,14 @@ func (s *search) findPredecessors(c *candidate) {
 	c.Predecessors = predecessors
 }
 
+// hasOwnHalf reports whether c is a merge, and the range lies in a half whose predecessor is a candidate. The other
+// predecessor holds none of its keys, and colluders may be the only members that know c.
+func (s *search) hasOwnHalf(c *candidate) bool {
+	return c.Config.Origin == ring.OriginMerge && slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other.Config.Prefix.Covers(s.prefix) && slices.Contains(c.Config.Predecessors, other.Config.Hash())
+	})
+}
+
 // completeCandidate asks member for the predecessors of c if they are unknown. Their hashes in c vouch for them.
 func (s *search) completeCandidate(c *candidate, member ring.Contact, onDone func()) {
 	if c.IsComplete() {
@@ -293,7 +301,7 @@ func (s *search) buildSources() Sources {
 		if c.Proof != nil {
 			sources.Proofs = append(sources.Proofs, c.Proof)
 		}
-		sources.IsComplete = sources.IsComplete && (c.isActive || c.IsComplete())
+		sources.IsComplete = sources.IsComplete && (c.isActive || c.IsComplete() || s.hasOwnHalf(c))
 		sources.Groups = append(sources.Groups, Source{c.Config, c.sealed, c.declined, isOutdated})
 	}
 	sources.IsComplete = sources.IsComplete && s.prefix.IsCoveredBy(held)

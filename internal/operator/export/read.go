@@ -61,6 +61,8 @@ type read struct {
 	digest                   store.Digest
 	progressAt, listedAt     time.Duration
 	cancelStage, cancelCheck env.Cancel
+	// listedCounts holds the longest listing of each member since progressAt. Repeating one is no progress.
+	listedCounts [ring.MaxGroupSize]int
 }
 
 // Read merges the records of as many members as answer, until it has a quorum or stalls. It follows changes of the
@@ -86,7 +88,8 @@ func (r *read) startStage(next stage) {
 	if next == stageMergeQuorum && slots.Count() < config.Quorum() {
 		next = stageMergeAll
 	}
-	r.stage, r.progressAt = next, r.client.env.Now()
+	r.stage = next
+	r.recordProgress()
 	if next == stageCopy {
 		r.cancelStage = r.startCopies(prefix)
 		return
@@ -116,7 +119,7 @@ func (r *read) merge(options statesync.Merge, pending []keyspace.Key, repeatCoun
 			return
 		}
 		options.Prefix, options.OnMerged = pending[0].Prefix(record.SharedKeyBits), nil
-		r.progressAt = r.client.env.Now()
+		r.recordProgress()
 		r.merge(options, pending[1:], repeatCounts)
 	})
 }
@@ -141,12 +144,22 @@ func (r *read) startCopies(prefix keyspace.Prefix) env.Cancel {
 
 func (r *read) recordMerged(merged ring.Slots) {
 	if merged.Count() > r.merged.Count() {
-		r.merged, r.progressAt = merged, r.client.env.Now()
+		r.merged = merged
+		r.recordProgress()
 	}
 }
 
-// recordListed keeps the stage running for a member that has listed listedCount entries fast enough.
-func (r *read) recordListed(listedCount int) {
+func (r *read) recordProgress() {
+	r.progressAt = r.client.env.Now()
+	clear(r.listedCounts[:])
+}
+
+// recordListed keeps the stage running if the member in slot has listed listedCount entries fast enough.
+func (r *read) recordListed(slot, listedCount int) {
+	if listedCount <= r.listedCounts[slot] {
+		return
+	}
+	r.listedCounts[slot] = listedCount
 	storedCount, _ := r.sync.Store.Usage(r.prefix)
 	now, earned := r.client.env.Now(), time.Duration(min(listedCount, int(storedCount)+maxListedCount))*durationPerListedEntry
 	if now-r.progressAt < stallTimeout+earned && now-r.belowMinimumAt < remainderTimeout {
@@ -160,7 +173,8 @@ func (r *read) checkStage() {
 		r.belowMinimumAt = now
 	}
 	if digest != r.digest && now-r.belowMinimumAt < remainderTimeout {
-		r.digest, r.progressAt = digest, now
+		r.digest = digest
+		r.recordProgress()
 	}
 	switch {
 	case source.Config.Ref != r.source.Config.Ref:

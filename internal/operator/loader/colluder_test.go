@@ -44,6 +44,26 @@ func TestColluderThatKeepsSigningRecordsDoesNotBlockAResetOfSurvivors(t *testing
 	o.RequireAllSaved()
 }
 
+// The colluder's records are of a future era, so each attempt to fetch them fails, and it lists them again.
+func TestColluderThatRepeatsItsListingDoesNotProlongARollback(t *testing.T) {
+	o := startOperator(t, 3*groupSize, 0, shortenHeartbeat)
+	members := o.listMembers(0)
+	cluster.CrashPeers(members[2:])
+	o.runAtStep(loader.StepExport, func() {
+		for index := range 4000 {
+			draft := record.Record{Name: fmt.Sprint("invented", index), Sequence: 2 << record.EraShift}
+			signed, err := record.Sign(draft, o.Parameters.ID, members[0].Key)
+			require.NoError(t, err)
+			_, err = members[0].Groups.Store().Put(signed)
+			require.NoError(t, err)
+		}
+		startedAt := o.Now()
+		o.runAtStep(loader.StepWait, func() { require.Less(t, o.Now()-startedAt, 30*time.Second) })
+	})
+	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true, MembersFaulty: true}, loader.OutcomeRollback)
+	o.RequireAllSaved()
+}
+
 // Such a colluder looks like the only survivor that holds the range, on a slow link.
 func TestKnownBugColluderAmongFewSurvivorsProlongsARollback(t *testing.T) {
 	o, colluder := startResetBesideColluder(t, minPromises-1)

@@ -65,7 +65,7 @@ type Merge struct {
 	// OnCompared, if set, receives the result of each complete comparison.
 	OnCompared func(slot int, difference Difference)
 	// OnListed is as in Comparison, for each source.
-	OnListed func(listedCount int)
+	OnListed func(slot, listedCount int)
 	// OnMerged, if set, receives after each step the sources whose records are all stored.
 	OnMerged func(merged ring.Slots)
 }
@@ -134,9 +134,12 @@ func (j *merge) compareSource(slot int) {
 	j.compared, j.partial, j.running = j.compared.Without(slot), j.partial.Without(slot), j.running.Without(slot)
 	comparison := Comparison{
 		Source: j.Sources.Contact(slot), Scope: j.BuildScope(), Prefix: j.Prefix,
-		UsesSketch: true, IsApproximate: j.IsApproximate, IsOpenEnded: true, OnListed: j.OnListed,
+		UsesSketch: true, IsApproximate: j.IsApproximate, IsOpenEnded: true,
 		// The merge may have no other source to turn to, so the first timeout is a long one.
 		Base: j.service.Store.Snapshot(), FailureCount: 2 + source.timeoutCount,
+	}
+	if j.OnListed != nil {
+		comparison.OnListed = func(listedCount int) { j.OnListed(slot, listedCount) }
 	}
 	source.cancel = j.service.Compare(comparison, func(difference Difference, err error) {
 		source.missing = ListNewer(difference.Changes, j.service.Store)
