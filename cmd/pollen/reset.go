@@ -41,6 +41,7 @@ type ringResetCommand struct {
 	MembersGone    bool              `env:"-" help:"Assert that the members that do not answer are gone, and not merely cut off. Needed with fewer than 43 of 64."`
 	AcceptRollback bool              `env:"-" help:"With fewer than 22 of 64 members, serve the records that are found, although saved writes may be missing."`
 	DiscardRecords bool              `env:"-" help:"With no other permitted source, make each key unavailable until its owner writes it again."`
+	UndoDiscard    bool              `env:"-" help:"Serve the discarded records that the archive has again. Writes since the discard stay."`
 	MembersFaulty  bool              `env:"-" help:"In a rollback or a discard, assert that up to 21 of 64 members that answer but supply no records withhold them."`
 	NewRing        bool              `env:"-" help:"Create the first ring of a network whose supervisor's directory was copied before it had one."`
 }
@@ -52,6 +53,8 @@ func (c *ringResetCommand) Validate() error {
 		return errors.New("--accept-rollback and --discard-records need --members-gone")
 	case c.MembersFaulty && !c.AcceptRollback && !c.DiscardRecords:
 		return errors.New("--members-faulty needs --accept-rollback or --discard-records")
+	case c.UndoDiscard && (c.Archive == nil || c.DiscardRecords):
+		return errors.New("--undo-discard needs --archive, and excludes --discard-records")
 	case c.Archive != nil && *c.Archive == "":
 		return errors.New("--archive is empty, expected a file name")
 	case c.NewRing && (c.Archive != nil || c.MembersGone || fmt.Sprint(keyspace.Union(c.Prefixes)) != "[*]"):
@@ -67,7 +70,7 @@ func (c *ringResetCommand) Run(ctx context.Context) error {
 	}
 	options := loader.Options{SaveResets: c.saveResets, Request: loader.Request{
 		Prefixes: c.Prefixes, MembersGone: c.MembersGone, AcceptRollback: c.AcceptRollback,
-		DiscardRecords: c.DiscardRecords, MembersFaulty: c.MembersFaulty, IsNewRing: c.NewRing,
+		DiscardRecords: c.DiscardRecords, UndoDiscard: c.UndoDiscard, MembersFaulty: c.MembersFaulty, IsNewRing: c.NewRing,
 	}}
 	options.RootKey, err = loadRootKey(cmp.Or(c.RootKey, filepath.Join(directory, supervisor.RootKeyFileName)), network)
 	if err != nil {

@@ -172,35 +172,6 @@ func (l *ResetList) IsReplaced(ref Ref) bool {
 	return latest != nil && latest.Number > ref.ResetNumber()
 }
 
-// GetEra returns the highest era that a reset has given to a key of prefix.
-func (l *ResetList) GetEra(prefix keyspace.Prefix) (era uint16) {
-	for _, r := range l.GetResets() {
-		for _, listed := range r.Ranges {
-			if listed.Prefix.Overlaps(prefix) {
-				era = max(era, listed.Era)
-			}
-		}
-	}
-	return era
-}
-
-// GetMinEra returns the highest record.Eras.Min that a key of prefix has by its latest reset.
-func (l *ResetList) GetMinEra(prefix keyspace.Prefix) (minEra uint16) {
-	var later []keyspace.Prefix
-	for _, r := range slices.Backward(l.GetResets()) {
-		for _, listed := range r.Ranges {
-			if !listed.Prefix.Overlaps(prefix) {
-				continue
-			}
-			if !prefix.IsCoveredBy(later) && !listed.Prefix.IsCoveredBy(later) {
-				minEra = max(minEra, listed.GetEras().Min)
-			}
-			later = append(later, listed.Prefix)
-		}
-	}
-	return minEra
-}
-
 // Check returns nil if the configuration ref may serve: its reset is listed, and no later one shares a key with it.
 func (l *ResetList) Check(ref Ref) error {
 	if l.IsReplaced(ref) {

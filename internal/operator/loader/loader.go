@@ -57,6 +57,8 @@ type Request struct {
 	MembersGone bool
 	// AcceptRollback permits a source that may lack saved writes, and DiscardRecords a new era. Both need MembersGone.
 	AcceptRollback, DiscardRecords bool
+	// UndoDiscard makes the records valid again that the latest discard of each named range has invalidated. It needs Archive.
+	UndoDiscard bool
 	// MembersFaulty asserts that members which answer a ping but supply no records are faulty, up to the fault limit.
 	MembersFaulty bool
 	// IsNewRing asserts that the network has never had a ring.
@@ -216,6 +218,10 @@ func (l *loader) isPlanCurrent(list *ring.ResetList) bool {
 func (l *loader) startRound(known *ring.ResetList, ranges []plannedRange) {
 	l.reportStep(StepSign, ranges[0].prefix)
 	ranges = assignEras(known, ranges)
+	if err := l.checkUndo(known, ranges); err != nil {
+		l.finish(err)
+		return
+	}
 	var listed []ring.ResetRange
 	for _, r := range ranges {
 		listed = append(listed, l.buildResetRange(known, r))

@@ -371,6 +371,10 @@ func (t *transfer) replaceGroup() {
 }
 
 func (t *transfer) finishWithResult() {
+	if t.route.Config().GetMinEra() < t.era {
+		// The archive that has undone the discard may lack saved writes.
+		t.outcome = OutcomeRollback
+	}
 	t.results = append(t.results, Result{
 		Prefix: t.prefix, Era: t.route.Config().Era, Outcome: t.outcome,
 		MemberCount: t.supply.memberCount, GroupSize: t.supply.groupSize, RecordCount: t.recordCount,
