@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -273,4 +274,38 @@ func TestRollbackDoesNotResumeAResetThatKeepsTheEra(t *testing.T) {
 	require.False(t, o.waitForExit())
 	o.requireReset(loader.Request{Prefixes: wholeRing, Archive: archive, MembersGone: true, AcceptRollback: true}, loader.OutcomeRollback)
 	require.Equal(t, record.Eras{Current: 1}, o.WaitUntilHealthy(time.Minute)[0].GetEras())
+}
+
+// Honest members refuse the record of the revoked laptop, but a colluder can supply it in a transfer.
+func TestKnownBugRevokedDeviceAndColluderBlockANameAfterARollback(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 30, 0, shortenHeartbeat)
+	client := o.startClient(0)
+	client.changeDevices(account.Change{Added: []identity.ID{laptopKey.ID(), phoneKey.ID()}})
+	require.NoError(t, client.put(laptopKey, accountID, "restored"))
+	draft := *client.node.Client.GetCached(record.DeriveKey(accountID, "profile")).Record
+	revocation := account.Change{Revoked: []identity.ID{laptopKey.ID()}}
+	client.changeDevices(revocation)
+	o.rollBack(func() {})
+
+	certificate := *draft.Certificate
+	certificate.Generation = draft.GetGeneration()
+	draft.Certificate, draft.Sequence = &certificate, 1<<record.EraShift|(1<<record.GenerationShift-1)
+	blocking, err := record.Sign(draft, o.Parameters.ID, laptopKey)
+	require.NoError(t, err)
+	_, err = awaitResult(client, func(onDone func(bool, error)) {
+		client.node.Client.Write([]*record.Record{blocking}, lookup.WriteOptions{}, func(err error) { onDone(true, err) })
+	})
+	require.ErrorIs(t, err, record.ErrInvalid)
+	for _, member := range o.listMembers(0) {
+		_, err = member.Groups.Store().Put(blocking)
+		require.NoError(t, err)
+	}
+	err = client.put(phoneKey, accountID, "later")
+	knownbug.ExpectFailure(t, "superseded", func(t require.TestingT) { require.NoError(t, err) }, func() {
+		client.requireReadError(accountID, lookup.ErrSignerRevoked)
+		client.changeDevices(revocation)
+		require.NoError(t, client.put(phoneKey, accountID, "later"))
+		client.requireValue(accountID, "later")
+	})
 }
