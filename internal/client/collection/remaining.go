@@ -1,7 +1,7 @@
 package collection
 
 // QueryRemaining queries all members of t that have not answered, once. It serves an operation that needs
-// more votes than a quorum, and that suspends c from then on.
+// more votes than a quorum. A read must suspend c from then on.
 func (c *Call) QueryRemaining(t *Tally) {
 	c.endBackoff()
 	c.setTarget(t)

@@ -8,6 +8,7 @@ import (
 
 	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 )
@@ -141,11 +142,11 @@ func (w *keyWrite) handleFence(result roundResult) {
 	case newer == nil:
 		w.client.losses.Remove(w.queue.key)
 		w.send()
-	case newer.ExpiresAt != 0 && result.time.time.IsZero() || newer.IsSignedByDevice():
+	case result.time.decideExpiry(newer) == quorum.ExpiryUnknown || newer.IsSignedByDevice():
 		// The condition needs to know whether the newer base has expired, or its device is revoked.
 		w.backOff()
 	default:
-		isExpired := newer.ExpiresAt != 0 && !isLiveAt(newer, result.time.median.Time)
+		isExpired := result.time.decideExpiry(newer) == quorum.ExpiryPassed
 		if w.checkCondition(GetResult{Record: newer, Expired: isExpired}) {
 			w.send()
 		}

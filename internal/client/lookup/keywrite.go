@@ -9,6 +9,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 )
@@ -208,14 +209,13 @@ func (w *keyWrite) adoptTime(measured timeSample) (needsNewExpiry bool) {
 	if isLocalTime && !measured.time.IsZero() {
 		// The record was signed before the votes.
 		earliest := measured.median.Add(-min(measured.getDuration(), maxTimeVoteAge))
-		tolerance := maxExpiryError + measured.median.EstimateDeviation()
 		guess := w.signedAt.time
-		if guess.Before(earliest.Add(-tolerance)) || guess.After(measured.median.Add(time.Second+tolerance)) {
+		if guess.Before(earliest.Add(-maxExpiryError)) || guess.After(measured.median.Add(time.Second+maxExpiryError)) {
 			w.signedAt = measured
 			return w.last.options.Lifetime > 0
 		}
 	}
-	return w.last.options.Lifetime > 0 && !isLiveAt(w.signed, measured.median.Time)
+	return w.last.options.Lifetime > 0 && measured.decideExpiry(w.signed) != quorum.ExpiryLive
 }
 
 func (w *keyWrite) send() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 )
 
@@ -32,14 +33,24 @@ func (c *Client) needsExpiryCheck(r *record.Record, options WriteOptions) bool {
 	return r.ExpiresAt != 0 && options.RequiresLive || isLiveAt(r, c.env.WallTime())
 }
 
-// checkExpiry fails if r has expired by measured, which may be zero, against the expectation of its writer. It would
+// decideExpiry returns the state of r that a majority of the clocks supports. s may be zero.
+func (s timeSample) decideExpiry(r *record.Record) quorum.Expiry {
+	if s.time.IsZero() && r.ExpiresAt != 0 {
+		return quorum.ExpiryUnknown
+	}
+	return s.median.DecideExpiry(r.ExpiresAt)
+}
+
+// checkExpiry fails if r is not live by measured, which may be zero, against the expectation of its writer. It would
 // replace a value by an expired one.
 func (c *Client) checkExpiry(r *record.Record, options WriteOptions, measured timeSample) error {
-	switch {
-	case measured.time.IsZero() || !c.needsExpiryCheck(r, options) || isLiveAt(r, measured.median.Time):
+	switch state := measured.decideExpiry(r); {
+	case measured.time.IsZero() || !c.needsExpiryCheck(r, options) || state == quorum.ExpiryLive:
 		return nil
 	case options.RequiresLive:
 		return newLifetimeError(r)
+	case state == quorum.ExpiryUnknown:
+		return fmt.Errorf("%w: the clocks of the members disagree on whether record %q has expired", ErrUnavailable, r.Name)
 	}
 	return fmt.Errorf("%w: record %q expired at %s, and the local clock is %s behind the network; set the clock, or give a lifetime",
 		record.ErrInvalid, r.Name, time.Unix(int64(r.ExpiresAt), 0).UTC().Format(time.RFC3339),

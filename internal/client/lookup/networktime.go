@@ -78,8 +78,8 @@ func (c *Client) GetTimeOfAnyGroup(key keyspace.Key, timeout time.Duration, onDo
 	return c.timeQueries.awaitSampleOfAnyGroup(key, c.computeDeadline(timeout), func(s timeSample, err error) { onDone(s.time, err) })
 }
 
-// sampleNetworkTime queries the group until a majority of its clocks support their median. The result is
-// never much later than the true time, but earlier by up to the duration of the last query.
+// sampleNetworkTime queries the group until a majority of its clocks support their median. The result is earlier than the
+// true time by up to the duration of the last query. It is much later only if the median is not exact.
 func (c *Client) sampleNetworkTime(key keyspace.Key, deadline time.Duration, onDone func(timeSample, error)) env.Cancel {
 	var cancel env.Cancel
 	var startAttempt func(attempt int)
@@ -106,7 +106,7 @@ func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, atte
 		return t.IsQuorum(t.Voted()) && t.FindMedianTime(t.Voted()).IsExact()
 	}}
 	query.onDone = func() {
-		onDone(c.buildTimeSample(query.result.FindMedianTime(query.result.Voted()), query.startedAt), nil)
+		onDone(c.buildTimeSample(query.result.FindMedianTime(query.result.Voted()), query.startedAt, true), nil)
 	}
 	query.createCall(c, key, deadline, nil).StartBeforeReads()
 	query.call.FailAtDeadline(func(err error) { onDone(timeSample{}, err) })
@@ -114,7 +114,8 @@ func (c *Client) queryNetworkTime(key keyspace.Key, deadline time.Duration, atte
 }
 
 // buildTimeSample returns the result of votes that were cast since startedAt. A good one becomes the client's estimate.
-func (c *Client) buildTimeSample(median quorum.MedianTime, startedAt clockReading) timeSample {
+// isComplete says that all members have had the time to vote.
+func (c *Client) buildTimeSample(median quorum.MedianTime, startedAt clockReading, isComplete bool) timeSample {
 	sample := timeSample{median: median, startedAt: startedAt, endedAt: c.readClocks()}
 	// The votes are rounded down. A local clock that fits them is more exact.
 	width := time.Second + min(sample.getDuration(), maxTimeVoteAge)
@@ -122,7 +123,7 @@ func (c *Client) buildTimeSample(median quorum.MedianTime, startedAt clockReadin
 	if sample.time.Before(median.Time) || sample.time.After(median.Add(width)) {
 		sample.time = median.Add(width / 2)
 	}
-	if median.IsUsable() && sample.getDuration() <= maxTimeVoteAge {
+	if (median.IsExact() || isComplete && median.IsUsable()) && sample.getDuration() <= maxTimeVoteAge {
 		c.latestTimeSample = sample
 	}
 	return sample

@@ -3,6 +3,7 @@ package lookup
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/client/collection"
@@ -10,8 +11,10 @@ import (
 	"pollen.example/pollen/internal/client/writequeue"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/routing"
 )
 
@@ -54,6 +57,8 @@ type round struct {
 	// startedAt precedes every vote, and expectedLatency is Client.writeLatency at that time.
 	startedAt       clockReading
 	expectedLatency time.Duration
+	// isAwaitingLateVotes is set once the clocks of a quorum disagree, and hasAwaitedLateVotes lateVoteTimeout later.
+	isAwaitingLateVotes, hasAwaitedLateVotes bool
 }
 
 // roundResult is a success if err is nil.
@@ -99,6 +104,7 @@ func (c *Client) needsProbe(first *record.Record) bool {
 
 func (r *round) startCall(deadline time.Duration) {
 	r.startedAt, r.expectedLatency, r.contested = r.client.readClocks(), r.client.writeLatency, nil
+	r.isAwaitingLateVotes, r.hasAwaitedLateVotes = false, false
 	first := r.write.Records[0]
 	r.call = r.client.collector.NewCall(r, first.NameKey(), deadline, nil)
 	r.call.IsPrepared = first.Role == record.RoleRecord && !first.IsFinal()
@@ -224,7 +230,37 @@ func (r *round) hasExpired() bool {
 	return !r.liveTime.time.IsZero() && expiresBetween(r.write.Records, time.Time{}, r.liveTime.extrapolate(r.client.readClocks()))
 }
 
-// finishIfAccepted waits for more votes than a quorum if their clocks disagree, unless the records are stored and seem live.
+// awaitLateVotes asks the members that have not voted in t, as a clockQuery does, and reports whether their time is over.
+func (r *round) awaitLateVotes(t *collection.Tally) (isOver bool) {
+	if c := r.client; !r.isAwaitingLateVotes {
+		r.isAwaitingLateVotes = true
+		r.call.AddCleanup(overload.StartTimer(c.env, c.transport, lateVoteTimeout, overload.Reply, func() {
+			r.hasAwaitedLateVotes = true
+			r.call.Advance()
+		}))
+		// The leader of a write stops at a quorum.
+		if t == r.call.GetTarget() {
+			r.call.QueryRemaining(t)
+		}
+	}
+	return r.hasAwaitedLateVotes
+}
+
+// measureTime returns the time by the votes of t, or false to wait for more of them. A prepare needs the time itself. A send
+// needs only a majority on the state of each record, and without one it returns zero, and relies on liveTime.
+func (r *round) measureTime(t *collection.Tally) (timeSample, bool) {
+	median, isSend := t.FindMedianTime(t.Filter((*message.Vote).IsAcknowledgement)), r.write.Records[0].Role == record.RoleRecord
+	isUndecided := func(own *record.Record) bool { return median.DecideExpiry(own.ExpiresAt) == quorum.ExpiryUnknown }
+	switch {
+	case median.IsExact() || isSend && !slices.ContainsFunc(r.write.Records, isUndecided):
+	case isSend:
+		return timeSample{}, r.awaitLateVotes(t) && !r.hasExpired()
+	case !r.awaitLateVotes(t) || !median.IsUsable():
+		return timeSample{}, false
+	}
+	return r.client.buildTimeSample(median, r.startedAt, r.hasAwaitedLateVotes), true
+}
+
 func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	if !t.IsDecisive(r.listAccepting(t)) {
 		return false
@@ -232,11 +268,10 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	c, first := r.client, r.write.Records[0]
 	result := roundResult{config: t.Config(), base: r.base, isLatest: t.IsDecisive(t.ListLatest())}
 	if r.write.NeedsTime {
-		median := t.FindMedianTime(t.Filter((*message.Vote).IsAcknowledgement))
-		if !median.IsUsable() && (first.Role != record.RoleRecord || expiresBetween(r.write.Records, time.Time{}, median.Time)) {
+		var isMeasured bool
+		if result.time, isMeasured = r.measureTime(t); !isMeasured {
 			return false
 		}
-		result.time = c.buildTimeSample(median, r.startedAt)
 	}
 	r.call.Succeed(t)
 	median, age := result.time.median.Time, result.time.getDuration()

@@ -15,27 +15,36 @@ const (
 	maxUsableUncertainty = 10 * time.Second
 )
 
-// MedianTime is the median of the clocks that members have reported.
+// MedianTime is what the clocks that members have reported prove about the median of all. The other members could put that
+// anywhere in an interval. A majority is at or after its start, and one is at or before its end, so no minority can move it
+// past the other clocks.
 type MedianTime struct {
+	// Time is the end of the interval. So no minority can shorten a lifetime that counts from it.
 	time.Time
-	// uncertainty is the width of the interval in which the other members could put the median of all. A majority
-	// is at or after its start, and one is at or before its end, so no minority can move it past the other clocks.
+	// uncertainty is the width of the interval.
 	uncertainty time.Duration
 }
 
 // ComputeMedianTime sorts times, which are those of at least a majority of config, and returns their median.
 func ComputeMedianTime(times []time.Time, config *ring.Config) MedianTime {
 	slices.SortFunc(times, time.Time.Compare)
-	return MedianTime{times[(len(times)-1)/2], times[config.Majority()-1].Sub(times[len(times)-config.Majority()])}
+	earliest, latest := times[len(times)-config.Majority()], times[config.Majority()-1]
+	return MedianTime{latest, latest.Sub(earliest)}
+}
+
+// DecideExpiry is Tally.DecideExpiry for the Unix time expiresAt, which is zero for never. It needs no usable m.
+func (m MedianTime) DecideExpiry(expiresAt uint64) Expiry {
+	switch expiry := time.Unix(int64(min(expiresAt, record.MaxExpiresAt)), 0); {
+	case expiresAt == 0 || m.Before(expiry):
+		return ExpiryLive
+	case !m.Add(-m.uncertainty).Before(expiry):
+		return ExpiryPassed
+	}
+	return ExpiryUnknown
 }
 
 // IsExact reports whether m needs no further clocks.
 func (m MedianTime) IsExact() bool { return m.uncertainty <= maxExactUncertainty }
-
-// EstimateDeviation returns how far the median of another quorum is likely to be from m.
-func (m MedianTime) EstimateDeviation() time.Duration {
-	return min(m.uncertainty, maxUsableUncertainty) / 4
-}
 
 // IsUsable reports whether m may count as the network time if no further member answers.
 func (m MedianTime) IsUsable() bool { return m.uncertainty <= maxUsableUncertainty }
