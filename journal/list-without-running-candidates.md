@@ -26,4 +26,6 @@ Our first test of a cut-off supervisor dropped only direct datagrams, and the pr
 
 **Limit.** A supervisor whose registry refills, after a restart or the loss of most peers, still signs only urgent lists.
 
+**Rerun** on real processes, once: the longest gap in reads was 0.6 s for the group of 8, and 1.0 s for that of 64.
+
 **Tests.** `TestRollingReplacementOfAllPeersKeepsTheGroup` and `TestListOfAnotherSupervisorIsRenewedWhenItsPeersLeave` fail without the fix. `TestMinorityOfTheCandidatesCausesNoRenewal` and `TestSupervisorThatReachesNoMajorityOfTheMembersRenewsNoList` guard the other direction.

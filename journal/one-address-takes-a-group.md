@@ -52,4 +52,6 @@ Sample requests and replies between supervisors have one more field. The shards 
 
 **Limits.** The members' addresses are in memory. A colluder that has hidden its address when a supervisor restarts or takes over gains one further slot until its term ends. A closed network has no quota.
 
+**Rerun** on real processes, once: the address held at most 1 slot in 29 lists, and all records were readable once it was off.
+
 **Tests.** All of `coordinator/sources_test.go`, which also has 30 households behind one address and a restart of all peers. All but `TestFullGroupOnFewAddressesReplacesItsMembers` fail without the fix.

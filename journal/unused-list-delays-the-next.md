@@ -11,4 +11,6 @@ We rejected no wait at all, on paper: peers that start seconds apart would chang
 
 **Cost.** A group that lacks peers can get a list in every heartbeat while new ones arrive.
 
+**Rerun** on real processes, once: 91 s instead of 252, and 70 s if all peers start together.
+
 **Test.** `TestUnusedListThatCannotFillTheGroupDelaysNoOther` fails without the fix.
