@@ -18,6 +18,8 @@ Lowering the flood's limit to 50 ms would not do: it asks so often that it takes
 | 60 addresses, every 20 s | not run | none failed, 0.5 s |
 
 **Cost.** An honest address that a leader refuses about seven times within half a minute, such as a busy carrier address in an overload, gets the lower weight until it slows down. Nothing is refused for that alone.
+In an honest overload, `home_networks.toml` with 70 peers and 0.7 writes a second each, 29.9% of the writes succeeded instead of 34.5%, and the median lookup took 944 ms instead of 723 ms.
+That is one simulated run each. `load_surge_home.toml` with 130 peers gave identical results.
 Hundreds of addresses that each ask rarely look like honest writers, as they do for reads. We did not measure that.
 
 **Test.** `TestFloodOfWritesFromManyAddressesDoesNotStopWrites`.

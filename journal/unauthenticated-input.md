@@ -96,6 +96,11 @@ A "known" sender is a supervisor or a member of a related configuration, which i
 | `reset_request` | The loader; two checks are open to anybody | Sample and start groups | The reset. One check **scans the groups of its prefix** without admission |
 | `supervisor_status_request`, `sample_request` | Supervisors | Reply, or challenge a sample | The network file |
 
+## Honest load
+
+`TestFullGroupBehindOneCarrierAddressFindsItsContactsWhenAllPeersRestart` starts 128 households behind one address twice, and all have their contacts within 2 s. With 130 simulated peers,
+`home_networks.toml`, `load_surge_home.toml` and `full_restart.toml` meet all their expectations.
+
 ## Open
 
 The bold cells are leads that nobody has turned into a failure. Besides, a source that sends through many relays or gateways gets the budget of each.
