@@ -9,6 +9,7 @@
 **What remains.** Fences are max-registers, so a member that receives the second fence by a transfer forgets the first, and both records can be sent. `spec/account_change.pml` has that variant as `MERGE_FENCES`.
 The laptop is then still neither saved nor read. But a thief could sign the last sequence of the new generation, and colluders could spread that over a name. The next change ends this, which is normally the retry of the loser.
 I considered certifying devices only in the [marked copy](unsaved-control-records.md). That closes it, but each process would then have to save that copy before its first put.
+A second record after each revocation would close it too, and halve the 15,000 changes. The expected failure is `TestKnownBugColludersGiveARevocationTheGenerationOfAnInterruptedChange`.
 
 **The retry (lead 4 of the tester, which another then showed on 64 real peers).** A change that had sent its record and lost could add a device again that someone had seen and revoked meanwhile, or the reverse. It now ends with an unknown outcome if a later generation can have undone it.
 

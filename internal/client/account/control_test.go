@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -139,6 +140,49 @@ func TestOverlappingChangesSendNoTwoControlRecordsOfOneGeneration(t *testing.T) 
 		require.ErrorIs(t, err, lookup.ErrSuperseded)
 		require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
 	}
+}
+
+// StoreRecord stands for the transfers of colluders, by which the fence of the revocation replaces that of the addition.
+func TestKnownBugColludersGiveARevocationTheGenerationOfAnInterruptedChange(t *testing.T) {
+	f := startFixture(t, 4)
+	template, hasEnded := *f.requirePut(laptop, "profile", ""), false
+	var fence *record.Record
+	f.dropWrites(func(r *record.Record) bool {
+		fence = r
+		return true
+	})
+	f.addAccountClient().Apply(account.Change{Root: f.Owner, Revoked: []identity.ID{laptop.ID()}}, func(_ []identity.ID, err error) {
+		require.NoError(t, err)
+		hasEnded = true
+	})
+	require.True(t, f.RunUntil(time.Minute, func() bool { return fence != nil }))
+	revocationFence, value := fence, f.get("").Record.DecodeAccountControl()
+	value.IsSaved = false
+	var rival *record.Record
+	for ; rival == nil || rival.Version().Compare(revocationFence.Version()) > 0; value.FirstUnsavedGeneration++ {
+		var err error
+		rival, err = record.SignAccountControl(f.Parameters.ID, f.Owner, revocationFence.Sequence, value)
+		require.NoError(t, err)
+	}
+	f.dropWrites(func(r *record.Record) bool { return r.Role == record.RoleRecord || r.Version() != rival.Version() })
+	isSent := false
+	options := lookup.WriteOptions{Condition: func(lookup.GetResult) error { return nil }, OnAttempt: func(*record.Record) { isSent = true }}
+	cancel := f.AddReader(f.proof).Client.Write([]*record.Record{rival}, options, func(error) {})
+	require.True(t, f.RunUntil(time.Minute, func() bool { return isSent }))
+	cancel()
+	f.StoreRecord(revocationFence, f.members)
+	f.dropWrites(func(r *record.Record) bool { return r.Version() == rival.Version() })
+	require.True(t, f.RunUntil(time.Minute, func() bool { return hasEnded }))
+
+	template.Certificate.Signature = rival.DecodeAccountControl().Devices[0].Signature
+	template.Sequence = record.GetControlGeneration(rival.Sequence) << record.GenerationShift
+	f.StoreRecord(f.signLast(&template, "profile"), f.members)
+	_, err := f.put(f.AddReader(f.proof), phone, "profile", "phone")
+	knownbug.ExpectFailure(t, "superseded", func(t require.TestingT) { require.NoError(t, err) }, func() {
+		require.ErrorIs(t, f.get("profile").Err, lookup.ErrSignerRevoked)
+		f.revokeLaptop()
+		require.Equal(t, f.requirePut(phone, "profile", "phone"), f.get("profile").Record)
+	})
 }
 
 func TestRetryOfAChangeUndoesNoLaterOne(t *testing.T) {
