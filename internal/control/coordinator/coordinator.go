@@ -181,6 +181,7 @@ func New(options Options) (*Supervisor, error) {
 	rpc.Handle(mux, s.handleWriteLeaseRequest)
 	rpc.Handle(mux, s.handleRegistration)
 	rpc.Handle(mux, s.handleDeregistration)
+	rpc.Handle(mux, s.handleProofOffer)
 	rpc.Handle(mux, s.sampler.handleTokenRequest)
 	rpc.Handle(mux, s.handleAnnouncement)
 	rpc.Handle(mux, s.handleOrderRequest)

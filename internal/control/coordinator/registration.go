@@ -46,9 +46,10 @@ func (s *Supervisor) handleRegistration(request *rpc.Request, registration *mess
 	s.counters.Registrations++
 	s.contactedAt = s.env.Now()
 	s.refill.noteRegistration(s.env.Now())
-	if registration.Proof != nil {
-		s.verifyAndLearn(s.offload, request, registration.Proof, func() {})
-	}
+}
+
+func (s *Supervisor) handleProofOffer(request *rpc.Request, offer *message.ProofOffer) {
+	s.verifyAndLearn(s.offload, request, offer.Proof, func() { request.Reply(&message.Ack{}) })
 }
 
 func (s *Supervisor) handleDeregistration(request *rpc.Request, deregistration *message.Deregistration) {

@@ -28,6 +28,7 @@ func init() {
 	register[Deregistration](54, "deregistration", PriorityMembership)
 	register[Challenge](55, "challenge", PriorityMembership)
 	register[ChallengeReply](56, "challenge_reply", PriorityMembership)
+	register[ProofOffer](61, "proof_offer", PriorityMembership)
 	register[ChallengeTokenRequest](62, "challenge_token_request", PriorityMembership)
 	register[ChallengeToken](63, "challenge_token", PriorityMembership)
 }
@@ -106,15 +107,21 @@ func (m *PuzzleReply) Code(c *wire.Codec) {
 	c.Address(&m.Source)
 }
 
+// ProofOffer proves PuzzleReply.Missing. The reply is an Ack, after the verification.
+type ProofOffer struct {
+	Proof *ring.Proof
+}
+
+// Code implements wire.Value.
+func (m *ProofOffer) Code(c *wire.Codec) { wire.Ref(c, &m.Proof) }
+
 // Registration starts or renews the sender's lease. The reply is a RegistrationReply.
 type Registration struct {
 	Contact ring.Contact
 	// Nonce solves Puzzle.
 	Puzzle admission.Puzzle
 	Nonce  uint64
-	// Proof proves PuzzleReply.Missing, or is nil.
-	Proof *ring.Proof
-	Build capabilities.Build
+	Build  capabilities.Build
 }
 
 // Code implements wire.Value.
@@ -122,7 +129,6 @@ func (m *Registration) Code(c *wire.Codec) {
 	m.Contact.Code(c)
 	m.Puzzle.Code(c)
 	wire.Uint(c, &m.Nonce)
-	wire.Optional(c, &m.Proof)
 	m.Build.Code(c)
 }
 

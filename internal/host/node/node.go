@@ -195,6 +195,7 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	n.enrollment = registration.New(e, wrappedTransport, mux, network, registration.Options{
 		Contact: n.getContact, Proofs: n.listKnownProofs, IsResigning: n.Groups.IsResigning, OnUnanswered: n.searchForSupervisor,
 		StartLeaseRequest: n.Groups.StartLeaseRequest,
+		HasSealedSlots:    func() bool { return len(n.Groups.ListSealedProofs()) > 0 },
 		Build:             capabilities.Build{Version: cmp.Or(options.Version, capabilities.UnknownVersion), Capabilities: capabilities.Supported},
 	})
 	monitorOptions := n.buildMonitorOptions(options)
@@ -217,7 +218,7 @@ func (n *Node) getContact() (ring.Contact, bool) {
 
 // listKnownProofs returns the proofs from which a restored supervisor relearns the ring.
 func (n *Node) listKnownProofs() []*ring.Proof {
-	if proofs := append(n.Groups.Proofs(), n.Groups.ListSealedProofs()...); len(proofs) > 0 {
+	if proofs := append(n.Groups.Proofs(), n.Groups.ListSealedProofs()...); len(proofs) > 0 || n.isClientOnly {
 		return proofs
 	}
 	routes := n.Router.Routes()

@@ -55,6 +55,8 @@ type Options struct {
 	Contact func() (ring.Contact, bool)
 	// Proofs returns the proofs from which a restored supervisor can relearn the ring.
 	Proofs func() []*ring.Proof
+	// HasSealedSlots, if set, reports that the loader of a reset may be searching for the peer.
+	HasSealedSlots func() bool
 	// IsResigning, if set, reports that the peer must not be sampled at present.
 	IsResigning func() bool
 	// Build is advertised to the supervisor.
@@ -97,9 +99,7 @@ func (c *Client) addSessions(getDelay func() time.Duration) {
 	for len(c.sessions) < c.network.CountSupervisors() {
 		s := &session{Client: c, index: len(c.sessions), retryDelay: firstRetryDelay}
 		c.sessions = append(c.sessions, s)
-		if !c.isPaused {
-			s.scheduleAttempt(getDelay())
-		}
+		s.scheduleAttempt(getDelay())
 	}
 }
 
@@ -158,11 +158,12 @@ func (c *Client) Refresh() {
 	}
 }
 
-// ApplyUpdate follows a change of the supervisors. It repeats at once only the attempts that have just failed, so that an
-// update does not make all peers register together.
+// ApplyUpdate follows a change of the supervisors or of the resets. It repeats at once only the attempts that have just
+// failed, and the failed ones of sealed members, so that an update does not make all peers register together.
 func (c *Client) ApplyUpdate() {
+	isSealed := c.options.HasSealedSlots != nil && c.options.HasSealedSlots()
 	for _, s := range c.sessions {
-		if !c.isPaused && env.IsRecent(s.unansweredAt, c.env.Now(), callTimeout) {
+		if isSealed && s.unansweredAt != 0 || env.IsRecent(s.unansweredAt, c.env.Now(), callTimeout) {
 			s.refresh()
 		}
 	}
@@ -171,12 +172,15 @@ func (c *Client) ApplyUpdate() {
 	})
 }
 
-// SetPaused ends the registration, or starts it again.
+// SetPaused ends the registration, or starts it again. A paused peer still offers its proofs.
 func (c *Client) SetPaused(isPaused bool) {
 	switch {
 	case isPaused == c.isPaused:
 	case isPaused:
 		c.Leave()
+		for _, s := range c.sessions {
+			s.refresh()
+		}
 	default:
 		c.isPaused = false
 		c.Refresh()
@@ -188,6 +192,7 @@ func (c *Client) Leave() {
 	c.isPaused = true
 	for _, s := range c.sessions {
 		s.cancelStep.Stop()
+		s.cancelOffer.Stop()
 		s.expiresAt = 0
 		if s.puzzleIssuedAt != 0 && !s.isIdle {
 			c.transport.Send(s.getSupervisor(), &message.Deregistration{PuzzleIssuedAt: s.puzzleIssuedAt})

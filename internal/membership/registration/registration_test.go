@@ -38,17 +38,23 @@ func startSupervisor(t *testing.T, n *virtual.Network, network *ring.Network) (*
 	return supervisor, host
 }
 
-func startClient(n *virtual.Network, network *ring.Network, index int, isDetermined func() bool) *registration.Client {
+func startClient(
+	n *virtual.Network, network *ring.Network, index int, isDetermined func() bool, adjust ...func(*registration.Options),
+) *registration.Client {
 	host, key, mux := n.AddHost("peer", virtual.MakeAddress(index)), identity.NewKey(identity.Seed{byte(index)}), new(rpc.Mux)
 	endpoint := transport.New(host, key, network.ID, transport.Options{})
 	endpoint.SetHandler(mux.Dispatch)
 	host.SetReceiver(endpoint.Receive)
-	return registration.New(host, endpoint, mux, network, registration.Options{
+	options := registration.Options{
 		Contact: func() (ring.Contact, bool) {
 			return ring.Contact{ID: key.ID(), Address: host.Address()}, isDetermined()
 		},
 		Proofs: func() []*ring.Proof { return nil },
-	})
+	}
+	for _, change := range adjust {
+		change(&options)
+	}
+	return registration.New(host, endpoint, mux, network, options)
 }
 
 func TestLeaseIsRenewedAndRegainedAfterOutage(t *testing.T) {
@@ -105,6 +111,20 @@ func TestShortOutageCausesFewRetries(t *testing.T) {
 	require.Zero(t, datagramCount)
 	startSupervisor(t, n, network)
 	require.False(t, n.RunUntil(time.Hour, func() bool { return !client.IsRegistered() }))
+}
+
+// The next retry could come after the loader's wait for missing members.
+func TestOnlyASealedMemberRetriesAtOnceAfterAnUpdate(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		n, network := newNetwork(t)
+		client := startClient(n, network, 1, func() bool { return true }, func(options *registration.Options) {
+			options.HasSealedSlots = func() bool { return isSealed }
+		})
+		n.RunFor(time.Hour)
+		startSupervisor(t, n, network)
+		client.ApplyUpdate()
+		require.Equal(t, isSealed, n.RunUntil(time.Second, client.IsRegistered))
+	}
 }
 
 func TestOverloadedSupervisorServesKnownPeersFirst(t *testing.T) {

@@ -17,10 +17,10 @@ import (
 type session struct {
 	*Client
 	index int
-	// cancelStep cancels the one timer or call that is pending.
-	cancelStep env.Cancel
-	retryDelay time.Duration
-	// isIdle is set while the supervisor is not in the peer's shard.
+	// cancelStep cancels the one timer or call of the registration that is pending, and cancelOffer that of offerProofs.
+	cancelStep, cancelOffer env.Cancel
+	retryDelay              time.Duration
+	// isIdle is set while the session is not needed.
 	isIdle      bool
 	requestedAt time.Duration
 	// unansweredAt is when the latest puzzle request failed, or zero if it was answered.
@@ -36,8 +36,9 @@ type session struct {
 func (s *session) getSupervisor() ring.Contact { return s.network.GetSupervisor(s.index) }
 
 // isNeeded reports whether the supervisor may be in the peer's shard. Supervisors can see a peer at different addresses.
+// A paused peer calls them only to offer its proofs.
 func (s *session) isNeeded() bool {
-	if s.index >= s.network.CountSupervisors() {
+	if s.index >= s.network.CountSupervisors() || s.isPaused && len(s.options.Proofs()) == 0 {
 		return false
 	}
 	return s.selectShard(s.latestSource).Has(s.index) || s.source.IsValid() && s.selectShard(s.source).Has(s.index)
@@ -74,7 +75,7 @@ func (s *session) scheduleAttempt(delay time.Duration) {
 func (s *session) scheduleRetry(cause error) {
 	s.lastErr = cause
 	s.failureCount++
-	if s.failureCount >= warningFailureCount && !s.IsRegistered() && !errors.Is(cause, s.loggedErr) {
+	if s.failureCount >= warningFailureCount && s.GetError() != nil && !errors.Is(cause, s.loggedErr) {
 		s.loggedErr = cause
 		s.env.Logger().Warn("the peer is not registered, and gets no new slots", "cause", cause, "supervisor_address", s.getSupervisor().Address)
 	}
@@ -90,12 +91,8 @@ func (s *session) requestPuzzle() {
 	}
 	s.isIdle, s.requestedAt = false, s.env.Now()
 	proofs := s.options.Proofs()
-	proofs = proofs[:min(len(proofs), message.MaxKnownRefs)]
 	contact, _ := s.options.Contact()
-	request := &message.PuzzleRequest{NeedsSeedPeers: !contact.IsReachable() || len(proofs) == 0}
-	for _, proof := range proofs {
-		request.Known = append(request.Known, proof.Config().Ref)
-	}
+	request := &message.PuzzleRequest{Known: listFirstRefs(proofs), NeedsSeedPeers: !contact.IsReachable() || len(proofs) == 0}
 	// Retransmissions from all peers would keep an overloaded supervisor from recovering.
 	// Following a moved supervisor's probes would hide from it that most peers lack its address.
 	options := rpc.CallOptions{Timeout: s.getTimeout(), Once: s.unansweredAt != 0, IsAddressFixed: true}
@@ -113,7 +110,8 @@ func (s *session) requestPuzzle() {
 			if reply.Revision > s.network.Revision && s.options.OnUnanswered != nil {
 				s.options.OnUnanswered()
 			}
-			s.acceptPuzzle(reply, proofs)
+			s.offerProofs(proofs, reply.Missing)
+			s.acceptPuzzle(reply)
 			return
 		}
 		s.unansweredAt = s.env.Now()
@@ -128,7 +126,7 @@ func (s *session) requestPuzzle() {
 	})
 }
 
-func (s *session) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof) {
+func (s *session) acceptPuzzle(reply *message.PuzzleReply) {
 	if len(reply.SeedPeers) > 0 {
 		s.seedPeers = reply.SeedPeers
 	}
@@ -136,6 +134,10 @@ func (s *session) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof)
 	s.wakeSessions()
 	if !s.isNeeded() {
 		s.becomeIdle()
+		return
+	}
+	if s.isPaused {
+		s.scheduleRenewal()
 		return
 	}
 	contact, isDetermined := s.options.Contact()
@@ -148,11 +150,6 @@ func (s *session) acceptPuzzle(reply *message.PuzzleReply, proofs []*ring.Proof)
 		return
 	}
 	registration := &message.Registration{Contact: contact, Puzzle: reply.Puzzle, Build: s.options.Build}
-	for _, proof := range proofs {
-		if reply.Missing != nil && proof.Config().Ref == *reply.Missing {
-			registration.Proof = proof
-		}
-	}
 	s.solvePuzzle(registration, 0, s.env.Now()+admission.PuzzleLifetime)
 }
 
