@@ -88,7 +88,7 @@ func (c *exportCommand) writeArchive(ctx context.Context, network *pollen.Networ
 		return writer.AddRange(exported, records)
 	}
 	if len(c.Directories) > 0 {
-		err = c.exportDirectories(ctx, writer.NetworkID, output)
+		err = c.exportDirectories(ctx, getParameters(network), output)
 	} else {
 		err = c.exportNetwork(ctx, network, output)
 	}
@@ -102,14 +102,14 @@ func (c *exportCommand) writeArchive(ctx context.Context, network *pollen.Networ
 	return writer.Finish()
 }
 
-func (c *exportCommand) exportDirectories(ctx context.Context, networkID [32]byte, output export.Output) error {
+func (c *exportCommand) exportDirectories(ctx context.Context, network *ring.Network, output export.Output) error {
 	var stores []export.StoppedStore
 	for _, directory := range c.Directories {
 		stores = append(stores, func(read func(*store.Store) error) error {
-			return daemon.InspectDirectory(directory, networkID, read)
+			return daemon.InspectDirectory(directory, network.ID, read)
 		})
 	}
-	err := export.MergeStores(ctx, networkID, stores, c.Range, output)
+	err := export.MergeStores(ctx, network, stores, c.Range, output)
 	return addHint(err, daemon.ErrLocked, "stop that daemon, or name no directory to export from the running network")
 }
 

@@ -36,6 +36,9 @@ func (d *Dropped) Add(ref ring.Ref) {
 	d.store.EncodeState(droppedStateName, stateFormatVersion, d)
 }
 
+// ListRefs returns the latest dropped configurations.
+func (d *Dropped) ListRefs() []ring.Ref { return d.refs }
+
 // Includes reports whether the peer has dropped ref, or a later configuration that shares a key with it.
 func (d *Dropped) Includes(ref ring.Ref) bool {
 	return slices.ContainsFunc(d.refs, func(dropped ring.Ref) bool {

@@ -349,7 +349,7 @@ func exportDisks(c *cluster.Cluster, peers []*cluster.Peer) *result {
 		stores = append(stores, func(read func(*store.Store) error) error { return read(c.OpenStore(peer.Disk)) })
 	}
 	r := newResult()
-	require.NoError(c.T, export.MergeStores(c.T.Context(), c.Parameters.ID, stores, wholeRing, r.addRange))
+	require.NoError(c.T, export.MergeStores(c.T.Context(), c.Parameters, stores, wholeRing, r.addRange))
 	return r
 }
 

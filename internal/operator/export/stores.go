@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"runtime"
@@ -31,13 +32,16 @@ type StoppedStore func(read func(*store.Store) error) error
 
 // inventory describes stopped stores, of which only a few are open at a time.
 type inventory struct {
-	networkID [32]byte
-	stores    []StoppedStore
+	network *ring.Network
+	stores  []StoppedStore
 	// occupied holds, for each store, the prefixes in which it has records.
 	occupied [][]keyspace.Prefix
-	// configs are those in which a store was ready to serve, and members the identities that any store has had.
-	configs map[ring.Ref]*ring.Config
-	members map[identity.ID]bool
+	// configs are those in which a store was ready to serve. named also has their successors and the unready ones.
+	configs, named map[ring.Ref]*ring.Config
+	// slots holds, for each identity, the configurations whose slots its store still has.
+	slots map[identity.ID][]ring.Ref
+	// depth is the length of the longest prefix of a group that any store has known.
+	depth uint8
 }
 
 // versionedRecord saves the hash that each comparison would cost.
@@ -48,19 +52,20 @@ type versionedRecord struct {
 }
 
 // MergeStores passes disjoint ranges that cover prefixes to output. Each has the newest version of every key that any
-// of stores holds, and counts the members of its newest group to which one of them belonged.
+// of stores holds, and counts the members of its newest group whose slot one of them still has.
 func MergeStores(
 	ctx context.Context,
-	networkID [32]byte,
+	network *ring.Network,
 	stores []StoppedStore,
 	prefixes []keyspace.Prefix,
 	output Output,
 ) error {
 	v := &inventory{
-		networkID: networkID,
-		stores:    stores,
-		configs:   map[ring.Ref]*ring.Config{},
-		members:   map[identity.ID]bool{},
+		network: network,
+		stores:  stores,
+		configs: map[ring.Ref]*ring.Config{},
+		named:   map[ring.Ref]*ring.Config{},
+		slots:   map[identity.ID][]ring.Ref{},
 	}
 	v.occupied = make([][]keyspace.Prefix, len(stores))
 	err := v.readStores(ctx, func(int) bool { return true }, v.addStore)
@@ -68,7 +73,7 @@ func MergeStores(
 		return err
 	}
 	for _, prefix := range keyspace.Union(prefixes) {
-		for _, part := range ring.PartitionByNewest(prefix, slices.Collect(maps.Values(v.configs))) {
+		for _, part := range v.partitionRange(prefix) {
 			err := v.exportRange(ctx, part, output)
 			if err != nil {
 				return err
@@ -76,6 +81,27 @@ func MergeStores(
 		}
 	}
 	return nil
+}
+
+// partitionRange cuts prefix at the borders of the newest groups. It cuts a gap into ranges of one group each, so that the
+// records which a peer has left in one do not make the others pass for supplied.
+func (v *inventory) partitionRange(prefix keyspace.Prefix) (parts []ring.Part) {
+	var boundaries []keyspace.Prefix
+	for _, occupied := range slices.Concat(v.occupied...) {
+		boundaries = append(boundaries, occupied.Truncate(min(occupied.Length, v.depth)))
+	}
+	slices.SortFunc(boundaries, keyspace.Prefix.Compare)
+	boundaries = slices.Compact(boundaries)
+	for _, part := range ring.PartitionByNewest(prefix, slices.Collect(maps.Values(v.configs))) {
+		if part.Config != nil {
+			parts = append(parts, part)
+			continue
+		}
+		for _, gap := range keyspace.Partition(part.Prefix, boundaries) {
+			parts = append(parts, ring.Part{Prefix: gap})
+		}
+	}
+	return parts
 }
 
 // readStores passes each selected store to read, one at a time. It opens several at once, since opening is slow.
@@ -113,19 +139,48 @@ func (v *inventory) addStore(index int, s *store.Store) error {
 	v.occupied[index] = keyspace.Union(occupied)
 	memberships, err := stored.ListSlots(s)
 	for _, m := range memberships {
-		v.members[m.MemberID] = true
+		v.slots[m.MemberID], v.depth = append(v.slots[m.MemberID], m.Config.Ref), max(v.depth, m.Config.Prefix.Length)
+		for _, config := range append(m.Successors, m.Config) {
+			v.named[config.Ref] = config
+		}
 		if m.IsReady && !m.Config.IsLoading() {
 			v.configs[m.Config.Ref] = m.Config
 		}
 	}
-	return err
+	dropped, droppedErr := stored.ReadDropped(s)
+	for _, ref := range dropped.ListRefs() {
+		v.depth = max(v.depth, ref.Prefix.Length)
+	}
+	return cmp.Or(err, droppedErr)
+}
+
+// countMembers returns the number of members of config that have a slot which satisfies isCounted.
+func (v *inventory) countMembers(config *ring.Config, isCounted func(ring.Ref) bool) (memberCount int) {
+	for _, member := range config.Members {
+		if slices.ContainsFunc(v.slots[member.ID], isCounted) {
+			memberCount++
+		}
+	}
+	return memberCount
+}
+
+// mayHaveLaterWrites reports whether a later group than that of part may have saved writes that the stores lack. Each
+// write of a successor is in any quorum of its members that have not left it yet, and so have its slot or an earlier one.
+func (v *inventory) mayHaveLaterWrites(part ring.Part) bool {
+	for ref, successor := range v.named {
+		isLater := ref.Prefix.Overlaps(part.Prefix) && ref.Compare(part.Config.Ref) > 0
+		if isLater && v.countMembers(successor, func(held ring.Ref) bool { return held == ref || ref.Supersedes(held) }) < successor.Quorum() {
+			return true
+		}
+	}
+	return v.network.Resets.IsReplaced(part.Config.Ref)
 }
 
 func (v *inventory) exportRange(ctx context.Context, part ring.Part, output Output) error {
 	exported, newest := archive.Range{Prefix: part.Prefix}, map[keyspace.Key]versionedRecord{}
 	if part.Config != nil {
-		isAbsent := func(member ring.Member) bool { return !v.members[member.ID] }
-		exported.SetGroup(part.Config, len(slices.DeleteFunc(slices.Clone(part.Config.Members), isAbsent)))
+		exported.SetGroup(part.Config, v.countMembers(part.Config, func(held ring.Ref) bool { return held == part.Config.Ref }))
+		exported.IsComplete = exported.IsComplete && !v.mayHaveLaterWrites(part)
 	}
 	hasRecords := func(index int) bool { return slices.ContainsFunc(v.occupied[index], part.Prefix.Overlaps) }
 	err := v.readStores(ctx, hasRecords, func(_ int, s *store.Store) error { return v.mergeStore(s, part.Prefix, newest) })
@@ -162,7 +217,7 @@ func (v *inventory) mergeStore(s *store.Store, prefix keyspace.Prefix, newest ma
 		newest[entry.Key], added = versionedRecord{r, entry.Version}, append(added, r)
 	}
 	for batch := range slices.Chunk(added, verificationBatchSize) {
-		err := record.VerifyAll(batch, v.networkID)
+		err := record.VerifyAll(batch, v.network.ID)
 		if err != nil {
 			return err
 		}

@@ -190,7 +190,7 @@ func (o *operator) exportDisks(peers []*cluster.Peer) *archive.Reader {
 		stores = append(stores, func(read func(*store.Store) error) error { return read(o.OpenStore(peer.Disk)) })
 	}
 	return o.buildArchive(func(output export.Output) {
-		require.NoError(o.T, export.MergeStores(o.T.Context(), o.Parameters.ID, stores, wholeRing, output))
+		require.NoError(o.T, export.MergeStores(o.T.Context(), o.Parameters, stores, wholeRing, output))
 	})
 }
 
