@@ -33,7 +33,7 @@ var handlerLimits = map[limit][]string{
 	limitConstant: {"challenge_token_request", "checkpoint_request", "health_request", "puzzle_request", "vote_probe", "write_lease_request"},
 	limitAdmission: {
 		"announcement", "assignment", "describe", "description", "disclosure", "listing_request", "network_revision", "order_reply",
-		"order_request", "orderer_offer", "page_request", "pull", "read", "recovery_status_request", "referral_request", "round",
+		"order_request", "orderer_offer", "page_request", "proof_offer", "pull", "read", "recovery_status_request", "referral_request", "round",
 		"route_list_request", "route_offer", "route_request", "shared_read", "sign_request", "subscribe", "update", "write",
 	},
 	limitSourceBudget: {
