@@ -221,6 +221,10 @@ func (r *recorder) exerciseMembership() {
 	}
 	r.RunFor(5 * time.Minute)
 	stalled := r.WaitUntilHealthy(time.Minute)[1]
+	// Only a restored supervisor asks for this. The recovery outdates the proof.
+	proofOffer := &message.ProofOffer{Proof: r.Supervisor.Proofs()[1]}
+	r.recordType(proofOffer)
+	r.ListMembers(stalled)[0].Transport.Send(r.Parameters.Supervisor, proofOffer)
 	// Members send this only if their probes happen to be overdue together.
 	for slot := range stalled.Members {
 		notice := &message.FailureNotice{Tag: message.NewTag(stalled.Hash()), Overdue: stalled.AllSlots()}

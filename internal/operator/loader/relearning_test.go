@@ -38,5 +38,5 @@ func TestRestoreFindsAllGroupsOfPeersWithManySlots(t *testing.T) {
 }
 
 func TestRestoreFindsAGroupWhoseMembersAreInTheClientRole(t *testing.T) {
-	startOperator(t, groupSize, 0).restoreBesideLateMembers(1, func(peer *cluster.Peer) { peer.Node.SetClientOnly(true) })
+	startOperator(t, groupSize, 0).restoreBesideLateMembers(1, func(peer *cluster.Peer) { peer.SetClientOnly(true) })
 }
