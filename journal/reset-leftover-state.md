@@ -9,3 +9,6 @@
 **Cost.** A rerun polls the groups that it has opened.
 
 **Test.** `TestLeftoverStateReplacesNoLaterRestore`.
+
+A model that reviewed this fix found a further case: the state of a reset that had opened all its ranges made a later `ring reset` of the same ranges report
+success without replacing any group. Such a state now starts a new reset. `TestStateOfAFinishedResetReplacesNoLaterOne`

@@ -189,7 +189,7 @@ func (l *loader) startNewPlan(known *ring.ResetList, conflicting []keyspace.Pref
 }
 
 // checkPlanProgress reports whether the groups that earlier runs have opened still stand for the request: they were
-// loaded with its archive, and still run. The Workspace may be left over from a reset long ago.
+// loaded with its archive, and still run, and some range is left to open. The Workspace may be left over from a reset long ago.
 func (l *loader) checkPlanProgress(onDone func(isValid bool)) {
 	var opened []keyspace.Prefix
 	for _, r := range l.plan.ranges {
@@ -202,7 +202,9 @@ func (l *loader) checkPlanProgress(onDone func(isValid bool)) {
 		return
 	}
 	l.pollGroups(opened, func(polled []surveyed) {
-		onDone(!slices.ContainsFunc(polled, func(s surveyed) bool { return s.lacksQuorum() }))
+		isLoading := func(s surveyed) bool { return s.route != nil && s.route.Config().IsLoading() }
+		isUnfinished := len(opened) < len(l.plan.ranges) || slices.ContainsFunc(polled, isLoading)
+		onDone(isUnfinished && !slices.ContainsFunc(polled, func(s surveyed) bool { return s.lacksQuorum() }))
 	})
 }
 

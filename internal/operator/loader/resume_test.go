@@ -102,11 +102,24 @@ func TestLateRerunAfterTheOpeningDiscardsNothing(t *testing.T) {
 	o.killReset(request, string(loader.StepOpen), virtual.DefaultDelay/2)
 	o.RunFor(20 * time.Minute)
 	o.WriteAll()
-	o.requireReset(request, loader.OutcomeComplete)
-	o.RequireAllSaved()
-
+	current := o.workspace
 	o.workspace = outdated
 	require.ErrorIs(t, o.runReset(request), loader.ErrInvalidState)
+	o.RequireAllSaved()
+
+	o.workspace = current
+	o.requireReset(request, loader.OutcomeComplete)
+	o.RequireAllSaved()
+}
+
+// The operator may need a new group, as after the theft of a key.
+func TestStateOfAFinishedResetReplacesNoLaterOne(t *testing.T) {
+	o := startOperator(t, 24, 0)
+	request := loader.Request{Prefixes: wholeRing}
+	o.killReset(request, string(loader.StepOpen), virtual.DefaultDelay/2)
+	earlier := o.WaitUntilHealthy(time.Minute)[0]
+	o.requireReset(request, loader.OutcomeComplete)
+	require.Greater(t, o.WaitUntilHealthy(time.Minute)[0].ResetNumber(), earlier.ResetNumber())
 	o.RequireAllSaved()
 }
 

@@ -193,6 +193,21 @@ func TestSurvivorThatReturnsDuringTheLoadOfARollbackIsRead(t *testing.T) {
 	o.RequireAllSaved()
 }
 
+// The survivors deleted their records once they had stored the commit and the new group served.
+func TestSurvivorThatReturnsJustBeforeTheCommitOfARollbackIsRead(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 40, 0, shortenHeartbeat)
+	members := o.listMembers(0)
+	cluster.CrashPeers(members[:1])
+	o.WriteAll()
+	cluster.CrashPeers(members[1:])
+	o.RestartPeers(members[:1])
+	o.runAtStep(loader.StepCommit, func() { o.RestartPeers(members[1:3]) })
+	o.requireReset(loader.Request{Prefixes: wholeRing, MembersGone: true, AcceptRollback: true}, loader.OutcomeRollback)
+	require.EqualValues(t, 3, o.results[0].MemberCount)
+	o.RequireAllSaved()
+}
+
 func TestDiscardSparesAnIntactGroupWhoseCommittedSuccessorIsLost(t *testing.T) {
 	slowtest.Skip(t)
 	o := startOperator(t, 40, 0, shortenHeartbeat)

@@ -40,6 +40,8 @@ type transfer struct {
 	// witnesses are those of the last attempt. probeDeadline is zero until they have been probed.
 	witnesses     *ring.Config
 	probeDeadline time.Duration
+	// lateMembers holds those of each old group that have stored the commit of a rollback without having supplied their records.
+	lateMembers map[ring.Ref]ring.Slots
 	// isRepeated is set once the commit has found a better source than the export had.
 	isRepeated bool
 	// isLoaded is set while the new group holds the records of all suppliers.
@@ -52,7 +54,7 @@ type transfer struct {
 
 func (l *loader) startTransfer(r plannedRange, onDone func(parts ...plannedRange)) {
 	t := &transfer{loader: l, plannedRange: r, onDone: onDone, collection: l.client.NewCollection(r.prefix)}
-	t.suppliers = map[ring.Ref]ring.Slots{}
+	t.suppliers, t.lateMembers = map[ring.Ref]ring.Slots{}, map[ring.Ref]ring.Slots{}
 	t.deadline = t.computeDeadline()
 	if l.isResumed {
 		l.Node.Router.Resolve(r.prefix.FirstKey(), true, func(route *ring.Proof, _ error) { t.resume(route) })
@@ -318,12 +320,25 @@ func (t *transfer) commitSources(deadline time.Duration) {
 		case found.level > t.supply.level && !t.isRepeated && !t.isNewEra:
 			t.isRepeated = true
 			t.sealSources(true)
+		case t.outcome == OutcomeRollback && t.addLateMembers(committed):
+			t.sealSources(true)
 		case found.level < levelQuorum:
 			t.markForcedOpen(t.saveOpening)
 		default:
 			t.saveOpening()
 		}
 	})
+}
+
+// addLateMembers reports whether committed has a further member that was not read, and would delete its records. Each causes
+// one more attempt, so a colluder cannot repeat that for ever.
+func (t *transfer) addLateMembers(committed reset.Sources) (isAdded bool) {
+	for _, source := range committed.Groups {
+		added := source.Sealed &^ t.suppliers[source.Config.Ref] &^ t.lateMembers[source.Config.Ref]
+		t.lateMembers[source.Config.Ref] |= added
+		isAdded = isAdded || added != 0
+	}
+	return isAdded
 }
 
 func (t *transfer) saveOpening() {
