@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -86,6 +87,28 @@ func TestInterruptedPutStoresNoExpiredValueAndReplacesNoLaterWrite(t *testing.T)
 			}
 		})
 	}
+}
+
+// runPausedPut stops the writer and all its clocks between its prepare and its send, for twice the lifetime.
+func runPausedPut(c *static.Cluster, writer *static.Peer) *putOutcome {
+	options := lifetimeOptions
+	options.CheckCancelled = func() error {
+		writer.SuspendAllClocks()
+		c.After(2*valueLifetime, writer.Resume)
+		return nil
+	}
+	return runPut(c, writer, record.Record{Name: "presence"}, options)
+}
+
+func TestKnownBugPausedPutReplacesALiveValueByAnExpiredOne(t *testing.T) {
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(7)))
+	live := c.Put(writer, record.Record{Name: "presence"})
+	outcome := runPausedPut(c, writer)
+	result := c.Get(writer, live.Key())
+	knownbug.ExpectFailure(t, "Should be false", func(t require.TestingT) { require.False(t, result.Expired) }, func() {
+		require.ErrorIs(t, outcome.err, lookup.ErrOutcomeUnknown)
+	})
 }
 
 func TestPutIsNotRepeatedAfterItsLifetime(t *testing.T) {

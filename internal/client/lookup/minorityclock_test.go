@@ -96,15 +96,8 @@ func TestMinorityOfFastClocksGrantsNoLockTwice(t *testing.T) {
 	}
 }
 
-// The lifetime ends during the send, while all clocks of the writer are stopped.
 func TestMinorityOfSlowClocksHidesNoEndOfALifetime(t *testing.T) {
 	c, _, writer := startWrongMinority(t, 7, -time.Hour)
-	options := lifetimeOptions
-	options.CheckCancelled = func() error {
-		writer.SuspendAllClocks()
-		c.After(2*valueLifetime, writer.Resume)
-		return nil
-	}
-	outcome := runPut(c, writer, record.Record{Name: "presence"}, options)
+	outcome := runPausedPut(c, writer)
 	require.ErrorIs(t, outcome.err, lookup.ErrUnavailable)
 }

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // measureClockError returns the network time that a new reader obtains, minus the true time.
@@ -112,17 +113,16 @@ func TestWatchBacksOffWhileTheClocksHaveNoMajority(t *testing.T) {
 }
 
 // TestMinorityOfWrongClocksDecidesNoExpiry is the other side of this limit.
-func TestExpiryAssumesThatAMajorityOfClocksIsRight(t *testing.T) {
+func TestKnownBugMajorityOfFastClocksReportsALiveValueAsExpired(t *testing.T) {
 	c := static.New(t)
 	members, saved := c.AddMembers(64), signExpiring(c, 1, time.Hour)
 	reader := c.AddReader(c.StartGroup("*", 1, members))
 	c.StoreRecord(saved, members)
 	falsifyTime(members[:33], clockError)
-	require.True(t, c.Get(reader, saved.Key()).Expired)
-	// The value returns with the correct time, unless it has been erased.
-	for _, p := range members {
-		p.SetClockOffset(0)
-		p.Intercept = nil
-	}
-	c.RequireRecord(c.AddReader(reader.Router.Routes()...), saved)
+	result := c.Get(reader, saved.Key())
+	knownbug.ExpectFailure(t, "Should be false", func(t require.TestingT) { require.False(t, result.Expired) }, func() {
+		// The value returns with the correct time, unless it has been erased.
+		falsifyTime(members, 0)
+		c.RequireRecord(c.AddReader(reader.Router.Routes()...), saved)
+	})
 }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -55,21 +55,42 @@ func TestPeerWithFastClockTakesOverNoLiveRecordWithoutItsValue(t *testing.T) {
 	require.False(t, n.Peers[0].Groups.AcceptRecord(pruned, sources, 0), "after a step of the clock")
 }
 
-func TestRangeWorksAfterAllClocksWereFast(t *testing.T) {
-	slowtest.Skip(t)
+// startAfterFastClocks returns a network in which all clocks were a year fast for intervalCount list intervals.
+func startAfterFastClocks(t *testing.T, intervalCount int) *testNetwork {
 	n := startNetwork(t, 7, 8, 0, func(timing *ring.Timing) { timing.ListInterval = 4 * time.Minute })
 	for index := range 100 {
 		n.putExpiring(fmt.Sprint("erased", index), 24*time.Hour)
 	}
-	for _, offset := range []time.Duration{clockError, 0} {
+	// The members measure the right time once.
+	n.RunFor(n.Parameters.Timing.ListInterval)
+	runWithOffset := func(offset, duration time.Duration) {
 		for _, peer := range n.Peers {
 			peer.Host.SetClockOffset(offset)
 		}
 		n.putExpiring("latest", 24*time.Hour)
-		n.RunFor(2 * n.Parameters.Timing.ListInterval)
+		n.RunFor(duration)
 	}
+	runWithOffset(clockError, time.Duration(intervalCount)*n.Parameters.Timing.ListInterval)
+	runWithOffset(0, 2*n.Parameters.Timing.ListInterval)
 	n.requireErased("latest", false)
-	require.ErrorIs(t, n.Get("erased0").Err, lookup.ErrUnavailable, "a value that has not expired is lost")
+	return n
+}
+
+func TestRangeWorksAfterAllClocksWereFast(t *testing.T) {
+	slowtest.Skip(t)
+	n := startAfterFastClocks(t, 2)
+	n.requireErased("erased0", false)
+	n.requireNewMemberAndWrite()
+}
+
+func TestKnownBugClocksThatStayFastEraseLiveValues(t *testing.T) {
+	slowtest.Skip(t)
+	n := startAfterFastClocks(t, 18)
+	err := n.Get("erased0").Err
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) }, n.requireNewMemberAndWrite)
+}
+
+func (n *testNetwork) requireNewMemberAndWrite() {
 	n.AddPeers(1)
 	n.WaitUntilHealthy(n.Parameters.Timing.ListInterval+time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 8 })
 	n.putExpiring("erased0", time.Hour)

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestMinorityOfFastClocksNeitherForgetsNorSkipsALiveBlob(t *testing.T) {
@@ -36,4 +37,38 @@ func TestMinorityOfFastClocksNeitherForgetsNorSkipsALiveBlob(t *testing.T) {
 			require.Equal(t, blob, held)
 		}
 	}
+}
+
+// The clocks of all members step forward for three hours, as if they shared a time source.
+func TestStepOfAllClocksErasesNoLiveValueWhileItIsRecent(t *testing.T) {
+	const interval = 15 * time.Minute
+	network := virtual.New(1)
+	host := network.AddHost("member", virtual.MakeAddress(1))
+	s := startPruner(t, host, interval)
+	storeExpiring := func(draft record.Record, lifetime time.Duration) *record.Record {
+		draft.Sequence, draft.Value, draft.ExpiresAt = 1, []byte("value"), uint64(network.WallTime().Add(lifetime).Unix())
+		require.NoError(t, draft.Prepare(cluster.OwnerKey.ID()))
+		_, err := s.Put(&draft)
+		require.NoError(t, err)
+		return &draft
+	}
+	isErased := func(r *record.Record) bool {
+		held, err := s.Get(r.Key())
+		require.NoError(t, err)
+		return held == nil || held.Pruned
+	}
+	named, blob := storeExpiring(record.Record{Name: "live"}, day), storeExpiring(record.Record{Kind: record.KindBlob}, day)
+	for range 2 {
+		short := storeExpiring(record.Record{Name: network.Now().String()}, 2*time.Hour)
+		network.RunFor(time.Hour)
+		host.SetClockOffset(30 * day)
+		network.RunFor(3 * time.Hour)
+		require.True(t, isErased(short), "erasure continues by the monotonic clock")
+		host.SetClockOffset(0)
+		require.False(t, isErased(named) || isErased(blob))
+	}
+	// A step that lasts is a correction, or the end of a suspend.
+	host.SetClockOffset(30 * day)
+	network.RunFor(5 * time.Hour)
+	require.True(t, isErased(named) && isErased(blob))
 }

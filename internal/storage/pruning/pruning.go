@@ -1,8 +1,9 @@
 // Package pruning erases expired values, and forgets expired blobs, by the network time, the median of a group's clocks. No
-// minority of them can erase a value, and neither can the supervisor's.
+// minority of them can erase a value, and neither can the supervisor's, nor a step of all that is soon corrected.
 package pruning
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
@@ -17,6 +18,9 @@ const (
 	ticksPerInterval = 8
 	// intervalsPerStep is the number of times Options.Interval between two steps of forgetting blobs.
 	intervalsPerStep = 4
+	// intervalsPerHold is the number of times Options.Interval for which a step forward of the network time must last
+	// before it erases anything.
+	intervalsPerHold = 16
 	// failureMemory exceeds the time between two attempts of a transfer.
 	failureMemory = 15 * time.Second
 	// measurementTimeout is short, because a transfer may be waiting.
@@ -42,10 +46,18 @@ type Pruner struct {
 	// networkTime is the latest measurement, or zero. It was made at measuredAt, and at localTime by the wall clock.
 	networkTime, localTime time.Time
 	measuredAt             time.Duration
+	// earlier holds the measurements that were the latest during the past intervalsPerHold.
+	earlier []earlierMeasurement
 	// failedAt is when the latest measurement failed, or zero if it succeeded.
 	failedAt    time.Duration
 	isMeasuring bool
 	claims      *lru.Cache[ring.Ref, sourceClaims]
+}
+
+// earlierMeasurement is the network time at replacedAt, extrapolated by the monotonic clock.
+type earlierMeasurement struct {
+	networkTime time.Time
+	replacedAt  time.Duration
 }
 
 // New starts a Pruner.
@@ -63,7 +75,7 @@ func (p *Pruner) pruneStore() {
 		p.measureIfDue(keyspace.Prefix{Bits: p.options.Env.Random().Uint64(), Length: keyspace.MaxPrefixLength}.FirstKey())
 	}
 	if !p.hasClockStepped() {
-		p.options.Store.PruneExpired(p.computeCutoff(p.options.Interval / 2))
+		p.options.Store.PruneExpired(p.computeErasureCutoff(p.options.Interval / 2))
 		p.forgetBlobs()
 	}
 }
@@ -73,11 +85,30 @@ func (p *Pruner) computeCutoff(delay time.Duration) uint64 {
 	return uint64(max(p.networkTime.Add(p.options.Env.Now()-p.measuredAt-delay).Unix(), 0))
 }
 
+// computeErasureCutoff is computeCutoff by the lowest of the recent measurements. An erasure cannot be undone, and the
+// monotonic clock is the only one that a wrong time source of all members does not move.
+func (p *Pruner) computeErasureCutoff(delay time.Duration) uint64 {
+	cutoff, now := p.computeCutoff(delay), p.options.Env.Now()
+	for _, m := range p.earlier {
+		cutoff = min(cutoff, uint64(max(m.networkTime.Add(now-m.replacedAt-delay).Unix(), 0)))
+	}
+	return cutoff
+}
+
+// keepMeasurement adds the latest measurement, which another is about to replace, to earlier.
+func (p *Pruner) keepMeasurement() {
+	now := p.options.Env.Now()
+	p.earlier = slices.DeleteFunc(p.earlier, func(m earlierMeasurement) bool { return now-m.replacedAt >= intervalsPerHold*p.options.Interval })
+	if !p.networkTime.IsZero() {
+		p.earlier = append(p.earlier, earlierMeasurement{p.networkTime.Add(now - p.measuredAt), now})
+	}
+}
+
 // forgetBlobs advances in steps that all members share, so that their stores are equal most of the time.
 func (p *Pruner) forgetBlobs() {
 	interval := p.options.Interval
 	step := max(uint64(intervalsPerStep*interval/time.Second), 1)
-	p.options.Store.ForgetBlobs(p.computeCutoff(interval/2)/step*step, p.computeCutoff(interval)/step*step)
+	p.options.Store.ForgetBlobs(p.computeCutoff(interval/2)/step*step, p.computeErasureCutoff(interval)/step*step)
 }
 
 // HasPassed reports whether the latest measurement shows that the network time has reached unixSeconds.
@@ -103,6 +134,7 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 	p.options.GetNetworkTime(key, measurementTimeout, func(now time.Time, err error) {
 		p.isMeasuring, p.failedAt = false, e.Now()
 		if err == nil {
+			p.keepMeasurement()
 			p.networkTime, p.localTime, p.measuredAt, p.failedAt = now, e.WallTime(), e.Now(), 0
 			p.forgetBlobs()
 		}

@@ -21,12 +21,8 @@ import (
 
 const day = 24 * time.Hour
 
-// This is a fiftieth of the messages of a production range. journal/expired-blobs.md has the result for all of them.
-func TestRangeStaysFlatForAYearOfMessages(t *testing.T) {
-	slowtest.Skip(t)
-	const blobsPerHour, lifetime, interval = 4, 7 * day, 6 * time.Hour
-	network := virtual.New(1)
-	host := network.AddHost("member", virtual.MakeAddress(1))
+// startPruner returns a store whose network time is the wall clock of host.
+func startPruner(t *testing.T, host *virtual.Host, interval time.Duration) *store.Store {
 	s, err := store.Open(store.NewMemoryDisk(host))
 	require.NoError(t, err)
 	pruning.New(pruning.Options{
@@ -35,6 +31,16 @@ func TestRangeStaysFlatForAYearOfMessages(t *testing.T) {
 			return host.After(0, func() { onDone(host.WallTime(), nil) })
 		},
 	})
+	return s
+}
+
+// This is a fiftieth of the messages of a production range. journal/expired-blobs.md has the result for all of them.
+func TestRangeStaysFlatForAYearOfMessages(t *testing.T) {
+	slowtest.Skip(t)
+	const blobsPerHour, lifetime, interval = 4, 7 * day, 6 * time.Hour
+	network := virtual.New(1)
+	host := network.AddHost("member", virtual.MakeAddress(1))
+	s := startPruner(t, host, interval)
 	var blobCount, maxCount uint64
 	for network.Now() < 365*day {
 		for range blobsPerHour {
