@@ -268,10 +268,11 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	c, first := r.client, r.write.Records[0]
 	result := roundResult{config: t.Config(), base: r.base, isLatest: t.IsDecisive(t.ListLatest())}
 	if r.write.NeedsTime {
-		var isMeasured bool
-		if result.time, isMeasured = r.measureTime(t); !isMeasured {
+		measured, isMeasured := r.measureTime(t)
+		if !isMeasured {
 			return false
 		}
+		result.time = measured
 	}
 	r.call.Succeed(t)
 	median, age := result.time.median.Time, result.time.getDuration()
