@@ -10,8 +10,6 @@ import (
 	"io"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // MaxLargeValueSize limits the value of [Client.PutLargeValue], in bytes.
@@ -22,11 +20,8 @@ const (
 	rootMagic       = "pollen large v1\x00"
 	sizeFieldLength = 4
 	maxRootBodySize = MaxValueSize - len(rootMagic) - sizeFieldLength
-	// A put keeps between minChunkWindow and maxChunkWindow blobs in progress. The window shrinks if a blob takes
-	// over slowChunkTime, so that none times out behind the others.
-	minChunkWindow, maxChunkWindow = 2, 32
-	slowChunkTime                  = 2500 * time.Millisecond
-	chunkReadWindow                = 32
+	// These are the queue delays of transferChunks. Puts wait in the client, but reads in the link, which drops the excess.
+	maxPutDelay, maxGetDelay = 2 * time.Second, 150 * time.Millisecond
 )
 
 // PutLargeValue saves up to MaxLargeValueSize bytes from source as blobs, and returns the address for
@@ -77,58 +72,24 @@ func (c *Client) resolveExpiry(ctx context.Context, options []WriteOption) (Writ
 	return func(o *writeOptions) { *o = chosen }, err
 }
 
-// chunkResult is the outcome of one put of putChunks, at whose start previousCount chunks were saved.
-type chunkResult struct {
-	chunk         []byte
-	previousCount int
-	duration      time.Duration
-	err           error
-}
-
-// putChunks saves level as blobs with put, and returns their concatenated hashes. It repeats a put that is unavailable
-// if another one has succeeded meanwhile.
+// putChunks saves level as blobs with put, and returns their concatenated hashes.
 func putChunks(ctx context.Context, level []byte, put func(context.Context, []byte) error, onStored func(storedSize int)) (hashes []byte, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	waiting := slices.Collect(slices.Chunk(level, MaxValueSize))
-	for _, chunk := range waiting {
+	chunks, storedSize := slices.Collect(slices.Chunk(level, MaxValueSize)), 0
+	for _, chunk := range chunks {
 		hash := sha256.Sum256(chunk)
 		hashes = append(hashes, hash[:]...)
 	}
-	results := make(chan chunkResult, maxChunkWindow)
-	window, runningCount, savedCount := minChunkWindow, 0, 0
-	for storedSize := 0; storedSize < len(level); {
-		for ; runningCount < window && len(waiting) > 0; waiting = waiting[1:] {
-			runningCount++
-			chunk, previousCount, startedAt := waiting[0], savedCount, time.Now()
-			go func() {
-				err := put(ctx, chunk)
-				results <- chunkResult{chunk, previousCount, time.Since(startedAt), err}
-			}()
-		}
-		result := <-results
-		runningCount--
-		if errors.Is(result.err, ErrUnavailable) && savedCount > result.previousCount && ctx.Err() == nil {
-			waiting, window = append(waiting, result.chunk), minChunkWindow
-			continue
-		}
-		if result.err != nil {
-			return nil, result.err
-		}
-		if result.duration < slowChunkTime {
-			window = min(window+2, maxChunkWindow)
-		} else {
-			window = max(window-2, minChunkWindow)
-		}
-		savedCount++
-		storedSize += len(result.chunk)
+	putChunk := func(ctx context.Context, index int) ([]byte, error) { return chunks[index], put(ctx, chunks[index]) }
+	return hashes, transferChunks(ctx, len(chunks), maxPutDelay, putChunk, func(_ int, chunk []byte) error {
+		storedSize += len(chunk)
 		onStored(storedSize)
-	}
-	return hashes, nil
+		return nil
+	})
 }
 
 // GetLargeValue streams the value that [Client.PutLargeValue] saved at address to destination. It writes
-// only verified bytes, so after an error destination holds a prefix of the value.
+// only verified bytes, so after an error destination holds a prefix of the value. Its timeout is that of
+// PutLargeValue.
 func (c *Client) GetLargeValue(ctx context.Context, address BlobAddress, destination io.Writer) error {
 	root, err := c.GetBlobAt(ctx, address)
 	if err != nil {
@@ -151,39 +112,29 @@ func (c *Client) copyLevel(ctx context.Context, root BlobAddress, rootBody []byt
 	if err := c.copyLevel(ctx, root, rootBody, (size+MaxValueSize-1)/MaxValueSize*sha256.Size, &hashes); err != nil {
 		return err
 	}
-	for window := range slices.Chunk(hashes.Bytes(), chunkReadWindow*sha256.Size) {
-		chunks, err := c.getChunks(ctx, root, window)
-		if err != nil {
-			return err
-		}
-		for _, chunk := range chunks {
-			if err := writeChunk(destination, chunk, min(size, MaxValueSize)); err != nil {
-				return err
-			}
-			size -= len(chunk)
-		}
+	getChunk := func(ctx context.Context, index int) ([]byte, error) {
+		return c.getChunk(ctx, BlobAddress{root.Owner, Hash(hashes.Bytes()[index*sha256.Size:]), root.ExpiresAt})
 	}
-	return nil
+	chunks, writtenCount := make([][]byte, hashes.Len()/sha256.Size), 0
+	return transferChunks(ctx, len(chunks), maxGetDelay, getChunk, func(index int, chunk []byte) (err error) {
+		for chunks[index] = chunk; err == nil && writtenCount < len(chunks) && chunks[writtenCount] != nil; writtenCount++ {
+			err = writeChunk(destination, chunks[writtenCount], min(size-writtenCount*MaxValueSize, MaxValueSize))
+			chunks[writtenCount] = nil
+		}
+		return err
+	})
 }
 
-// getChunks reads the blobs of the concatenated hashes concurrently. They have the owner and the expiry of root.
-func (c *Client) getChunks(ctx context.Context, root BlobAddress, hashes []byte) ([][]byte, error) {
-	chunks := make([][]byte, len(hashes)/sha256.Size)
-	reads, ctx := errgroup.WithContext(ctx)
-	for index := range chunks {
-		reads.Go(func() error {
-			hash := Hash(hashes[index*sha256.Size:])
-			blob, err := c.GetBlobAt(ctx, BlobAddress{root.Owner, hash, root.ExpiresAt})
-			if errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExpired) {
-				return fmt.Errorf("%w: chunk %s was never saved", ErrInvalid, hash)
-			}
-			if err == nil {
-				chunks[index] = blob.Value
-			}
-			return err
-		})
+// getChunk never returns nil without an error.
+func (c *Client) getChunk(ctx context.Context, address BlobAddress) ([]byte, error) {
+	blob, err := c.GetBlobAt(ctx, address)
+	switch {
+	case errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExpired):
+		return nil, fmt.Errorf("%w: chunk %s was never saved", ErrInvalid, address.ValueHash)
+	case err != nil:
+		return nil, err
 	}
-	return chunks, reads.Wait()
+	return append([]byte{}, blob.Value...), nil
 }
 
 func writeChunk(destination io.Writer, chunk []byte, expectedSize int) error {

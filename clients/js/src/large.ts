@@ -1,6 +1,7 @@
 // A large value is a hash tree of blobs. docs/records.md gives the format.
-import { PollenError, hasCode } from "./error.js";
+import { PollenError } from "./error.js";
 import { MAX_VALUE_SIZE, computeHash } from "./record.js";
+import { transferChunks } from "./transfer.js";
 
 export const MAX_LARGE_VALUE_SIZE = 1 << 20;
 
@@ -8,10 +9,8 @@ const ROOT_MAGIC = Buffer.from("pollen large v1\0");
 const ROOT_HEADER_SIZE = ROOT_MAGIC.length + 4;
 const MAX_ROOT_BODY_SIZE = MAX_VALUE_SIZE - ROOT_HEADER_SIZE;
 const HASH_SIZE = 32;
-// These follow PutLargeValue of the Go client. The write window shrinks if a blob is slow, so that none times out behind others.
-const [MIN_WRITE_WINDOW, MAX_WRITE_WINDOW] = [2, 32];
-const SLOW_CHUNK_MS = 2500;
-const READ_WINDOW = 32;
+/** The queue delays of transferChunks, as in the Go client. */
+const [MAX_WRITE_DELAY_MS, MAX_READ_DELAY_MS] = [2000, 150];
 
 type BlobWriter = (value: Buffer) => Promise<unknown>;
 type BlobReader = (valueHash: string) => Promise<Buffer | null>;
@@ -29,41 +28,13 @@ export async function writeTree(value: Buffer, putBlob: BlobWriter): Promise<str
   let level = value;
   while (level.length > MAX_ROOT_BODY_SIZE) {
     const chunks = splitBuffer(level, MAX_VALUE_SIZE);
-    await writeChunks(chunks, putBlob);
+    for await (const _ of transferChunks(chunks, putBlob, MAX_WRITE_DELAY_MS));
     level = Buffer.from(chunks.map((chunk) => computeHash(chunk)).join(""), "hex");
   }
   const root = Buffer.concat([ROOT_MAGIC, Buffer.alloc(4), level]);
   root.writeUInt32BE(value.length, ROOT_MAGIC.length);
   await putBlob(root);
   return computeHash(root);
-}
-
-/** Repeats a write that is unavailable if another one has succeeded meanwhile. */
-async function writeChunks(chunks: Buffer[], putBlob: BlobWriter): Promise<void> {
-  const [waiting, running] = [[...chunks], new Set<Promise<void>>()];
-  let [window, savedCount] = [MIN_WRITE_WINDOW, 0];
-  const writeChunk = async (chunk: Buffer) => {
-    const [startMs, previousCount] = [performance.now(), savedCount];
-    try {
-      await putBlob(chunk);
-    } catch (error) {
-      if (!hasCode(error, "unavailable") || savedCount === previousCount) throw error;
-      waiting.push(chunk);
-      window = MIN_WRITE_WINDOW;
-      return;
-    }
-    savedCount++;
-    const change = performance.now() - startMs < SLOW_CHUNK_MS ? 2 : -2;
-    window = Math.min(Math.max(window + change, MIN_WRITE_WINDOW), MAX_WRITE_WINDOW);
-  };
-  while (waiting.length + running.size > 0) {
-    for (const chunk of waiting.splice(0, Math.max(window - running.size, 0))) {
-      // A failed write stays in running, and fails the next wait.
-      const write: Promise<void> = writeChunk(chunk).then(() => void running.delete(write));
-      running.add(write);
-    }
-    await Promise.race(running);
-  }
 }
 
 /** Yields the chunks of the value under rootHash, in order. */
@@ -81,11 +52,10 @@ async function* readLevel(rootBody: Buffer, size: number, getBlob: BlobReader): 
   if (size <= MAX_ROOT_BODY_SIZE) return yield checkChunk(rootBody, size);
   let remainingSize = size;
   for await (const hashes of readLevel(rootBody, Math.ceil(size / MAX_VALUE_SIZE) * HASH_SIZE, getBlob)) {
-    for (const window of splitBuffer(hashes, READ_WINDOW * HASH_SIZE)) {
-      for (const chunk of await Promise.all(splitBuffer(window, HASH_SIZE).map((hash) => getBlob(hash.toString("hex"))))) {
-        yield checkChunk(chunk, Math.min(remainingSize, MAX_VALUE_SIZE));
-        remainingSize -= MAX_VALUE_SIZE;
-      }
+    const getChunk = (hash: Buffer) => getBlob(hash.toString("hex"));
+    for await (const chunk of transferChunks(splitBuffer(hashes, HASH_SIZE), getChunk, MAX_READ_DELAY_MS)) {
+      yield checkChunk(chunk, Math.min(remainingSize, MAX_VALUE_SIZE));
+      remainingSize -= MAX_VALUE_SIZE;
     }
   }
 }
