@@ -52,7 +52,13 @@ async function startPeer(options: SpawnOptions, deadline: Deadline): Promise<Spa
     "--log-level=info",
     "--log-format=json",
   ];
-  const child = spawn(program, ["peer", ...flags, ...ownFlags], { stdio: ["pipe", "ignore", "pipe"], windowsHide: true });
+  // Ctrl-C must not reach the peer, which the application may still need. On Windows, it has a hidden console of its own.
+  const detached = process.platform !== "win32";
+  const child = spawn(program, ["peer", ...flags, ...ownFlags], {
+    stdio: ["pipe", "ignore", "pipe"],
+    windowsHide: true,
+    detached,
+  });
   let [log, hasStarted, hasExited] = ["", false, false];
   child.stderr.setEncoding("utf8").on("data", (text: string) => {
     hasStarted ||= (log + text).includes('"msg":"started"');
