@@ -104,7 +104,7 @@ func (c *Client) GetAccount(ctx context.Context, id Owner) (*Account, error) {
 // ListRecords reads every name of the account id, and returns the results in the order of the names, except ErrNotFound.
 // With ErrIncomplete it returns some of them.
 func (c *Client) ListRecords(ctx context.Context, id Owner) ([]Result, error) {
-	names, err := readAccount(ctx, c, id, (*account.Client).ListNames)
+	names, err := readAccount(markTransfer(ctx), c, id, (*account.Client).ListNames)
 	err = wrapError("list records of", id, err)
 	if err != nil && !errors.Is(err, ErrIncomplete) {
 		return nil, err

@@ -44,7 +44,7 @@ type Options struct {
 // recently used addresses.
 //
 // An operation ends with ErrUnavailable at the deadline of its context, or after 10 seconds
-// if the context has none.
+// if the context has none. In a call that moves several records, those count from the latest progress.
 type Client daemon.Daemon
 
 // Open returns a client that stores nothing for the network and needs no admission. It does not
@@ -74,11 +74,21 @@ func (c *Client) SetUploadLimit(bytesPerSecond int) error {
 
 func (c *Client) getDaemon() *daemon.Daemon { return (*daemon.Daemon)(c) }
 
-// limitContext returns ctx with a deadline, and the timeout for its operation.
+type transferKey struct{}
+
+// markTransfer returns the context for an operation that counts its default timeout from its latest progress.
+func markTransfer(ctx context.Context) context.Context {
+	return context.WithValue(ctx, transferKey{}, true)
+}
+
+// limitContext returns ctx with a deadline, and the timeout for its operation. The default timeout of markTransfer is
+// left to the operation.
 func limitContext(ctx context.Context) (context.Context, time.Duration, context.CancelFunc) {
 	timeout := lookup.DefaultTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(max(time.Until(deadline), time.Nanosecond), maxTimeout)
+	} else if ctx.Value(transferKey{}) != nil {
+		return ctx, 0, func() {}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout+deadlineDelay)
 	return ctx, timeout, cancel

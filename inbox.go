@@ -141,49 +141,30 @@ func (c *Client) AppendEntry(ctx context.Context, sender *Key, address Address, 
 // ListEntries returns, in the order of their IDs, all entries that were saved before the call and are not acknowledged. It
 // may also return entries whose append is in progress or has an unknown outcome. With ErrIncomplete it returns some entries.
 func (c *Client) ListEntries(ctx context.Context, address Address) ([]Entry, error) {
-	entries, err := awaitAt(ctx, c, "list", address, func(n *node.Node, timeout time.Duration, finish func([]inbox.Entry, error)) env.Cancel {
+	entries, err := awaitAt(markTransfer(ctx), c, "list", address, func(n *node.Node, timeout time.Duration, finish func([]inbox.Entry, error)) env.Cancel {
 		return n.Inboxes.List(identity.ID(address.Owner), address.Name, timeout, finish)
 	})
 	return convertEntries(entries, err), err
 }
 
 // AcknowledgeEntries removes entries from the inbox name of key, so that no later listing has them, and frees their capacity.
-// After ErrOutcomeUnknown some may be removed. It is safe to repeat.
+// After ErrOutcomeUnknown some may be removed. It is safe to repeat. Without a deadline, it also waits until the space is
+// freed, which needs an upload of the unacknowledged entries from time to time.
 func (c *Client) AcknowledgeEntries(ctx context.Context, key *Key, name string, ids ...EntryID) error {
 	converted := make([]record.ItemID, len(ids))
 	for index, id := range ids {
 		converted[index] = record.ItemID(id)
 	}
-	return c.changeInbox(ctx, "acknowledge entries of", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	return c.changeInbox(markTransfer(ctx), "acknowledge entries of", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return n.Inboxes.Acknowledge((*identity.Key)(key), name, converted, options, onDone)
 	})
-}
-
-// ReceiveEntries passes each entry of the inbox name of key to handle, and acknowledges those for which it returns nil. The
-// others stay for the next call, and their errors are part of the result. An entry is handled again if its acknowledgement fails.
-// A flood delays no other sender: with ErrIncomplete, the listed entries are handled too.
-func (c *Client) ReceiveEntries(ctx context.Context, key *Key, name string, handle func(Entry) error) error {
-	entries, err := c.ListEntries(ctx, Address{key.Owner(), name})
-	errs := []error{err}
-	var handled []EntryID
-	for _, entry := range entries {
-		err := handle(entry)
-		if err == nil {
-			handled = append(handled, entry.ID)
-		}
-		errs = append(errs, err)
-	}
-	if len(handled) > 0 {
-		errs = append(errs, c.AcknowledgeEntries(ctx, key, name, handled...))
-	}
-	return errors.Join(errs...)
 }
 
 // DiscardOverflow removes, unread, entries of the senders whose flood makes the listings of the inbox name of key incomplete:
 // of all strangers, honest ones too, or of all holders of a ticket. That includes entries that were saved before or during the
 // call. It keeps all other entries, and is safe to repeat. A higher capacity completes the listing of a smaller flood without loss.
 func (c *Client) DiscardOverflow(ctx context.Context, key *Key, name string) error {
-	return c.changeInbox(ctx, "discard overflow of", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	return c.changeInbox(markTransfer(ctx), "discard overflow of", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return n.Inboxes.DiscardOverflow((*identity.Key)(key), name, options, onDone)
 	})
 }

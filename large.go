@@ -125,12 +125,12 @@ func (c *Client) copyLevel(ctx context.Context, root BlobAddress, rootBody []byt
 	})
 }
 
-// getChunk never returns nil without an error.
+// getChunk never returns nil without an error. An absent chunk is empty, so that it fails only after the earlier ones.
 func (c *Client) getChunk(ctx context.Context, address BlobAddress) ([]byte, error) {
 	blob, err := c.GetBlobAt(ctx, address)
 	switch {
 	case errors.Is(err, ErrNotFound) && !errors.Is(err, ErrExpired):
-		return nil, fmt.Errorf("%w: chunk %s was never saved", ErrInvalid, address.ValueHash)
+		return []byte{}, nil
 	case err != nil:
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (c *Client) getChunk(ctx context.Context, address BlobAddress) ([]byte, err
 
 func writeChunk(destination io.Writer, chunk []byte, expectedSize int) error {
 	if len(chunk) != expectedSize {
-		return fmt.Errorf("%w: a chunk is %d bytes, expected %d", ErrInvalid, len(chunk), expectedSize)
+		return fmt.Errorf("%w: a chunk was never saved or has the wrong size: it is %d bytes, expected %d", ErrInvalid, len(chunk), expectedSize)
 	}
 	_, err := destination.Write(chunk)
 	return err

@@ -126,6 +126,8 @@ func (c *Client) startPublish(ctx context.Context, records []*Record, options lo
 	var subject any = fmt.Sprintf("%d records", len(records))
 	if len(records) == 1 {
 		subject = records[0].Address()
+	} else {
+		ctx = markTransfer(ctx)
 	}
 	start := func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return n.Client.Write(signed, options, onDone)

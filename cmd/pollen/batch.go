@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"os"
-	"slices"
 
 	"github.com/alecthomas/kong"
 
@@ -13,13 +11,9 @@ import (
 
 // printBatch prints the results of read. Unless the user has set a timeout, the client counts its own from the latest answer.
 func (f clientFlags) printBatch(ctx context.Context, command *kong.Context, read func(context.Context, *pollen.Client) ([]pollen.Result, error)) error {
-	_, hasVariable := os.LookupEnv("POLLEN_TIMEOUT")
-	hasTimeout := hasVariable || slices.ContainsFunc(command.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == "timeout" })
-	return f.useClient(ctx, func(limited context.Context, client *pollen.Client) error {
-		if !hasTimeout {
-			limited = ctx
-		}
-		results, err := read(limited, client)
+	f.countFromProgress(command)
+	return f.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
+		results, err := read(ctx, client)
 		return errors.Join(err, f.printResults(results))
 	})
 }

@@ -7,7 +7,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"pollen.example/pollen"
 )
@@ -55,6 +58,14 @@ type timeoutFlag struct {
 	Timeout time.Duration `help:"Time after which the operation is unavailable." default:"${default_timeout=10s}"`
 }
 
+// countFromProgress lets the client count the timeout from its latest progress, unless the user has set one.
+func (f *timeoutFlag) countFromProgress(command *kong.Context) {
+	_, hasVariable := os.LookupEnv("POLLEN_TIMEOUT")
+	if !hasVariable && !slices.ContainsFunc(command.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == "timeout" }) {
+		f.Timeout = 0
+	}
+}
+
 // Validate is a kong hook.
 func (f timeoutFlag) Validate() error {
 	if f.Timeout <= 0 {
@@ -63,10 +74,13 @@ func (f timeoutFlag) Validate() error {
 	return nil
 }
 
-// runWithProgress runs operation within the timeout, and reports the wait if it is long.
+// runWithProgress runs operation within the timeout unless that is zero, and reports the wait if it is long.
 func (f timeoutFlag) runWithProgress(ctx context.Context, operation func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
+	if f.Timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.Timeout)
+		defer cancel()
+	}
 	finished := make(chan error, 1)
 	go func() { finished <- operation(ctx) }()
 	for elapsed := progressInterval; ; elapsed += progressInterval {

@@ -106,7 +106,8 @@ type inboxListCommand struct {
 	Address recordAddress `arg:"" help:"OWNER/NAME."`
 }
 
-func (c *inboxListCommand) Run(ctx context.Context) error {
+func (c *inboxListCommand) Run(ctx context.Context, command *kong.Context) error {
+	c.countFromProgress(command)
 	return c.useClient(ctx, func(ctx context.Context, client *pollen.Client) error {
 		entries, err := client.ListEntries(ctx, pollen.Address(c.Address))
 		if entries == nil {
@@ -160,7 +161,8 @@ type inboxAcknowledgeCommand struct {
 	IDs  []pollen.EntryID `arg:"" name:"id" help:"The id of an entry."`
 }
 
-func (c *inboxAcknowledgeCommand) Run(ctx context.Context) error {
+func (c *inboxAcknowledgeCommand) Run(ctx context.Context, command *kong.Context) error {
+	c.countFromProgress(command)
 	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
 		return emptyResult, client.AcknowledgeEntries(ctx, key, string(c.Name), c.IDs...)
 	})
@@ -172,7 +174,8 @@ type inboxDiscardCommand struct {
 	Name recordName `arg:"" help:"The name of the inbox."`
 }
 
-func (c *inboxDiscardCommand) Run(ctx context.Context) error {
+func (c *inboxDiscardCommand) Run(ctx context.Context, command *kong.Context) error {
+	c.countFromProgress(command)
 	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
 		return emptyResult, client.DiscardOverflow(ctx, key, string(c.Name))
 	})

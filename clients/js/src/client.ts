@@ -17,6 +17,7 @@ import { encodeBlobPath, encodePath, encodeTime } from "./path.js";
 import { type Precondition, encodePrecondition, rejectPrecondition } from "./precondition.js";
 import { WriteQueue } from "./queue.js";
 import { type Receipt, buildReceipt } from "./receipt.js";
+import { type ReceiveSteps, runReceive } from "./receive.js";
 import {
   type SignedRecord,
   computeHash,
@@ -140,7 +141,7 @@ export class PollenClient {
   }
 
   /**
-   * Returns one result for each address, in order. Each succeeds or fails by itself. Without timeoutMs, a batch of over 1,000
+   * Returns one result for each address, in order. Each succeeds or fails by itself. Without timeoutMs, a batch
    * continues while it gets answers.
    */
   async getBatch(addresses: string[], options?: ReadOptions): Promise<Result[]> {
@@ -182,7 +183,8 @@ export class PollenClient {
   }
 
   async #lookUpAll(normalized: string[], deadline: Deadline): Promise<Result[]> {
-    if (normalized.length <= MAX_BATCH_SIZE) return this.#lookUpInParts(normalized, deadline, 0);
+    if (normalized.length === 0) return [];
+    if (normalized.length <= MAX_BATCH_SIZE) return this.#lookUp(normalized, deadline);
     // One unavailable address makes its request last until the timeout. So time is kept for a second attempt of such addresses.
     const results = await this.#lookUpInParts(normalized, deadline, 1);
     const failedIndexes = results.flatMap(({ outcome }, index) => (outcome === "unavailable" ? [index] : []));
@@ -365,31 +367,22 @@ export class PollenClient {
 
   /**
    * Passes each entry of the inbox name to handle, and acknowledges those for which it does not throw. The others stay for the
-   * next call, which then fails with the first error. The entries of an incomplete listing are handled too.
+   * next call, which then fails with the first error. The entries of an incomplete listing are handled too. It acknowledges as
+   * it goes, and stops at the timeout, so repeated calls drain any backlog.
    */
   async receiveEntries(name: string, handle: (entry: Entry) => unknown, options: RequestOptions = {}): Promise<void> {
-    options = copyOptions(options);
-    const errors: unknown[] = [];
-    const entries = await this.listEntries(`self/${name}`, options).catch((error) => {
-      errors.push(error);
-      return (error as PollenError).entries ?? [];
-    });
-    const handled: string[] = [];
-    for (const entry of entries) {
-      try {
-        await handle(entry);
-        handled.push(entry.id);
-      } catch (error) {
-        errors.push(error);
-      }
-    }
-    await this.acknowledgeEntries(name, handled, options);
-    if (errors.length > 0) throw errors[0];
+    rejectKey(options);
+    const steps: ReceiveSteps = {
+      list: (options) => this.listEntries(`self/${name}`, options),
+      handle,
+      acknowledge: (ids, options) => this.acknowledgeEntries(name, ids, options),
+    };
+    await runReceive(steps, new Deadline(options));
   }
 
   /** Removes, unread, entries of the senders whose flood makes the listings of the inbox name incomplete. */
   async discardOverflow(name: string, options: RequestOptions = {}): Promise<void> {
-    await this.#callAsOwner({ method: "DELETE", path: `/v1/inbox-overflow/${encodePath("self", name)}` }, options);
+    await this.#callAsOwner({ method: "DELETE", path: `/v1/inbox-overflow/${encodePath("self", name)}`, isLong: true }, options);
   }
 
   /** Removes entries from the inbox name of the peer's owner. It is safe to repeat. */
@@ -397,7 +390,10 @@ export class PollenClient {
     const [waitingIds, getOptions] = [[...ids], shareTimeout(copyOptions(options))];
     while (waitingIds.length > 0) {
       const query = { entry: waitingIds.splice(0, MAX_ACKNOWLEDGED_COUNT) };
-      await this.#callAsOwner({ method: "DELETE", path: `/v1/inboxes/${encodePath("self", name)}`, query }, getOptions());
+      await this.#callAsOwner(
+        { method: "DELETE", path: `/v1/inboxes/${encodePath("self", name)}`, query, isLong: true },
+        getOptions(),
+      );
     }
   }
 
@@ -449,7 +445,7 @@ export class PollenClient {
   ): Promise<Item[]> {
     type Body = Record<typeof field, Json[]>;
     try {
-      return decode((await this.#connection.callJson<Body>(request, new Deadline(options)))[field]);
+      return decode((await this.#connection.callJson<Body>({ ...request, isLong: true }, new Deadline(options)))[field]);
     } catch (error) {
       const items = error instanceof PollenError && (error.cause as Body | undefined)?.[field];
       throw items ? Object.assign(error, { [field]: decode(items) }) : error;
@@ -458,7 +454,7 @@ export class PollenClient {
 
   /** Makes a request that only the peer's key can sign. */
   async #callAsOwner<Body>(request: ApiRequest, options: SignOptions): Promise<Body> {
-    if (options.key) throw new PollenError("invalid", "this call has no option key: start the peer with that key instead");
+    rejectKey(options);
     return this.#connection.callJson({ ...request, owner: this.owner, isWrite: request.method !== "GET" }, new Deadline(options));
   }
 
@@ -517,7 +513,7 @@ export class PollenClient {
   /** Makes one request. If the peer has no time left for it, each of its addresses is unavailable. */
   async #lookUp(addresses: string[], deadline: Deadline): Promise<Result[]> {
     const body = JSON.stringify({ addresses });
-    const request: ApiRequest = { method: "POST", path: "/v1/lookup", body };
+    const request: ApiRequest = { method: "POST", path: "/v1/lookup", body, isLong: addresses.length > 1 };
     try {
       const { results } = await this.#connection.callJson<{ results: ResultJson[] }>(request, deadline);
       return addresses.map((address, index) => this.#verifyResult(address, results[index]));
@@ -563,6 +559,10 @@ export class PollenClient {
   }
 }
 
+function rejectKey(options: SignOptions): void {
+  if (options.key) throw new PollenError("invalid", "this call has no option key: start the peer with that key instead");
+}
+
 /** Returns options for a call that reads them after its first step, when the caller may have changed its own. */
 function copyOptions<Options extends RequestOptions & Expiry>(options: Options): Options {
   return { ...options, ...(options.expiresAt && { expiresAt: new Date(options.expiresAt) }) };
@@ -571,7 +571,7 @@ function copyOptions<Options extends RequestOptions & Expiry>(options: Options):
 /** Returns a function that gives each step of a call the time that is left of options.timeoutMs, if that is set. */
 function shareTimeout<Options extends RequestOptions>(options: Options): () => Options {
   const deadline = new Deadline(options);
-  return () => (options.timeoutMs === undefined ? options : { ...options, timeoutMs: deadline.getRemainingMs() });
+  return () => ({ ...options, ...deadline.getOptions() });
 }
 
 /** Returns the record of result if that has a value, and throws if the read has failed. */

@@ -2,6 +2,7 @@ import { type IncomingMessage, request } from "node:http";
 import { join } from "node:path";
 import { stringify as encodeQuery } from "node:querystring";
 import { buffer } from "node:stream/consumers";
+import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 
 import { type Deadline, MAX_TIMEOUT_MS } from "./deadline.js";
 import { PollenError } from "./error.js";
@@ -45,6 +46,8 @@ const MAX_STREAM_SILENCE_MS = 30_000;
 /** Limits the connections of reads, and those of writes, which take longer. Each event stream has its own. */
 const MAX_CONNECTIONS = 128;
 
+/** The time between the checks of the peer during a request without a timeout, and the timeout of each. */
+const PROBE_INTERVAL_MS = 5000;
 export const RECONNECT_DELAY_MS = 500;
 
 /** The cause of a "connection" error if the peer has kept the connection open, and sent nothing. */
@@ -68,16 +71,24 @@ export class Connection {
   async call(apiRequest: ApiRequest, deadline: Deadline): Promise<ApiResponse> {
     const limiter = apiRequest.isWrite ? this.#writes : this.#reads;
     await limiter.acquire(deadline);
+    const ended = new AbortController();
     try {
+      if (apiRequest.isWrite) await pollSockets();
       const endpoint = await deadline.waitFor(this.#findEndpoint(), "the files of the data directory");
       const isUnlimited = apiRequest.isLong && deadline.isDefault;
       const timeoutMs = isUnlimited ? MAX_TIMEOUT_MS : deadline.getRemainingMs();
       const query = { ...apiRequest.query, ...(!isUnlimited && { timeout: `${timeoutMs}ms` }) };
-      const response = await this.#open(endpoint, { ...apiRequest, query }, timeoutMs + RESPONSE_MARGIN_MS, deadline.signal);
-      return { headers: response.headers, body: await buffer(response) };
+      const signal = isUnlimited ? this.#monitorPeer(endpoint, ended.signal, deadline.signal) : deadline.signal;
+      try {
+        const response = await this.#open(endpoint, { ...apiRequest, query }, timeoutMs + RESPONSE_MARGIN_MS, signal);
+        return { headers: response.headers, body: await buffer(response) };
+      } catch (error) {
+        throw signal?.aborted && !(error instanceof PollenError) ? signal.reason : error;
+      }
     } catch (error) {
       throw convertError(error, apiRequest, deadline.signal);
     } finally {
+      ended.abort();
       limiter.release();
     }
   }
@@ -102,6 +113,25 @@ export class Connection {
     }
   }
 
+  /** Returns a signal that follows signal until ended aborts, and that also aborts if the peer stops answering. */
+  #monitorPeer(endpoint: Endpoint, ended: AbortSignal, signal?: AbortSignal): AbortSignal {
+    const controller = new AbortController();
+    const abort = () => controller.abort(signal?.reason);
+    signal?.addEventListener("abort", abort);
+    const probePeer = async () => {
+      for (;;) {
+        await sleep(PROBE_INTERVAL_MS, undefined, { signal: ended });
+        await buffer(await this.#open(endpoint, { method: "GET", path: "/v1/status" }, PROBE_INTERVAL_MS, ended));
+      }
+    };
+    if (signal?.aborted) abort();
+    probePeer().catch((error) => {
+      signal?.removeEventListener("abort", abort);
+      if (!ended.aborted) controller.abort(new Error(`a request for its status has failed: ${error}`));
+    });
+    return controller.signal;
+  }
+
   /** Reads the data directory for each request, because a restart of the peer can change its port or token. */
   async #findEndpoint(): Promise<Endpoint> {
     if (!("dataDirectory" in this.#location)) return this.#location;
@@ -113,7 +143,7 @@ export class Connection {
     const { method, path, query, headers, body, owner } = apiRequest;
     const options: VerifiedRequestOptions = {
       method,
-      path: `${path}?${encodeQuery(query)}`,
+      path: [path, encodeQuery(query)].filter(Boolean).join("?"),
       headers: {
         ...headers,
         authorization: `Bearer ${token}`,
@@ -144,6 +174,12 @@ export class Connection {
     const problem = JSON.parse((await buffer(response)).toString());
     throw new PollenError(problem.code, problem.detail, { outcomeUnknown: problem.outcome_unknown, cause: problem });
   }
+}
+
+/** Waits for a whole turn of the event loop. If that was blocked, it then knows which connections the peer has closed. */
+async function pollSockets(): Promise<void> {
+  await setImmediate();
+  await setImmediate();
 }
 
 async function readEndpoint(dataDirectory: string): Promise<Endpoint> {

@@ -5,7 +5,7 @@ import { PollenError } from "./error.js";
 export interface RequestOptions {
   /** Cancels the operation, which then rejects with the signal's reason. A write may still take effect. */
   signal?: AbortSignal;
-  /** The time after which the whole operation is unavailable. The default is 10,000. */
+  /** The time after which the whole operation is unavailable. The default is 10,000 from the latest progress. */
   timeoutMs?: number;
 }
 
@@ -33,6 +33,11 @@ export class Deadline {
 
   getRemainingMs(): number {
     return Math.max(Math.floor(this.#endMs - performance.now()), 1);
+  }
+
+  /** Returns the options of a step: the remaining time, or a default timeout of its own. */
+  getOptions(): RequestOptions {
+    return { signal: this.signal, timeoutMs: this.isDefault ? undefined : this.getRemainingMs() };
   }
 
   /** Throws if the deadline has passed or the signal has aborted. description names what the caller waits for. */

@@ -54,14 +54,15 @@ test("appends, lists, watches and acknowledges entries", async () => {
   assert.deepEqual(await writer.listEntries(address), []);
 });
 
-test("refuses limits under which an inbox could not be listed", async () => {
+test("keeps the entries of an inbox under a lower capacity", async () => {
   const address = `${reader.owner}/large`;
   await assert.rejects(reader.createInbox("large", { workBits: NaN }), { code: "invalid" });
   await reader.createInbox("large", { strangerCapacity: 1000, workBits: -1 });
   for (let round = 0; round < 65; round++) {
     await Promise.all(Array.from({ length: 8 }, () => writer.appendEntry(address, "")));
   }
-  await assert.rejects(reader.createInbox("large", { strangerCapacity: 1 }), { code: "quota" });
+  await reader.createInbox("large", { strangerCapacity: 1 });
+  await assert.rejects(writer.appendEntry(address, ""), { code: "quota" });
   await reader.discardOverflow("large");
   assert.equal((await reader.listEntries(address)).length, 520);
 });
@@ -82,6 +83,45 @@ test("receives the entries of an incomplete listing, and keeps one whose handler
   await assert.rejects(receiving, { code: "unavailable" });
   await client.discardOverflow("flooded");
   assert.deepEqual(deletions, ["DELETE /v1/inboxes/self/flooded?entry=handled", "DELETE /v1/inbox-overflow/self/flooded"]);
+});
+
+test("drains a backlog that outlasts the timeout or the signal of each call", async (t) => {
+  const ids = new Set();
+  const client = await connectToFakePeer(t, ({ url }, response) => {
+    for (const id of new URL(String(url), "http://peer").searchParams.getAll("entry")) ids.delete(id);
+    response.end(JSON.stringify({ entries: [...ids].map((id) => ({ id, sender: writer.owner, value: "" })) }));
+  });
+  for (const getOptions of [() => ({ timeoutMs: 2000 }), () => ({ signal: AbortSignal.timeout(2000) })]) {
+    for (let index = 0; index < 30; index++) ids.add(String(index));
+    await assert.rejects(client.receiveEntries("backlog", () => sleep(100), getOptions()));
+    assert.ok(ids.size < 30 && ids.size > 0, `${ids.size} entries remain`);
+  }
+});
+
+test("reads a large value over a link that carries few chunks at a time", async (t) => {
+  const value = randomBytes(12 * 4096);
+  const { owner, valueHash } = await writer.putLargeValue(value);
+  let runningCount = 0;
+  const client = await connectToFakePeer(t, async (request, response) => {
+    if (runningCount >= 8) return sleep(1500).then(() => sendProblem(response, "unavailable"));
+    await sleep(100 * ++runningCount);
+    runningCount--;
+    await forwardRequest(request, response);
+  });
+  assert.deepEqual(await buffer(client.getLargeValue(owner, valueHash)), value);
+});
+
+test("leaves the default timeout of a call on many records to the peer", async (t) => {
+  const client = await connectToFakePeer(t, ({ url }, response) =>
+    url?.includes("timeout")
+      ? sendProblem(response, "invalid")
+      : response.end(JSON.stringify({ entries: [], results: [{ outcome: "not_found" }, { outcome: "not_found" }] })),
+  );
+  await client.listEntries("self/a");
+  await client.listRecords("self");
+  await client.acknowledgeEntries("a", ["id"]);
+  await client.discardOverflow("a");
+  await client.getBatch(["self/a", "self/b"]);
 });
 
 test("writes in an account until the device is revoked", async () => {
@@ -183,13 +223,31 @@ test("adds and removes addresses while a watch runs", async () => {
   await results.return();
 });
 
-test("spawns a peer that exits with its process", async () => {
-  const options = {
+/** @param {string} name */
+function buildSpawnOptions(name) {
+  return {
     network: networkFlags[1],
-    dataDirectory: join(directory, "spawned"),
+    dataDirectory: join(directory, name),
     program: join(binDirectory, "pollen"),
     flags: ["--role=client"],
   };
+}
+
+test("keeps a spawned peer running after Ctrl-C", { skip: process.platform === "win32" }, async () => {
+  const script = `const { spawnPeer } = await import(${JSON.stringify(new URL("../dist/index.js", import.meta.url))});
+    const { client, stop } = await spawnPeer(${JSON.stringify(buildSpawnOptions("interrupted"))});
+    process.on("SIGINT", () => {});
+    process.kill(0, "SIGINT");
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    await client.put("interrupted", "offline");
+    await stop();`;
+  // The signal reaches only the new process group of this application.
+  const application = spawn(process.execPath, ["--input-type=module", "-e", script], { stdio: "inherit", detached: true });
+  assert.deepEqual(await once(application, "exit"), [0, null]);
+});
+
+test("spawns a peer that exits with its process", async () => {
+  const options = buildSpawnOptions("spawned");
   const script = `const { spawnPeer } = await import(${JSON.stringify(new URL("../dist/index.js", import.meta.url))});
     const { client } = await spawnPeer(${JSON.stringify(options)});
     await client.put("spawned", process.argv[1]);
@@ -582,7 +640,7 @@ async function forwardRequest(request, response) {
     body: method === "GET" ? undefined : await buffer(request),
   });
   answer.headers.forEach((value, name) => response.setHeader(name, value));
-  response.writeHead(answer.status).end(await answer.text());
+  response.writeHead(answer.status).end(Buffer.from(await answer.arrayBuffer()));
 }
 
 /** @param {import("node:http").ServerResponse} response @param {string} code */

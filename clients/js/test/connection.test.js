@@ -3,6 +3,7 @@ import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Connection } from "../dist/connection.js";
 import { Deadline } from "../dist/deadline.js";
@@ -77,4 +78,26 @@ test("a watch reports a paused peer after one silence", { timeout: 45_000 }, asy
     context.signal,
   );
   assert.deepEqual([(await results.next()).value, (await results.next()).value], ["state", "outage"]);
+});
+
+test("a write takes no connection that was closed while the event loop was blocked", async (context) => {
+  const { server, connection } = await startServer(context, (_, response) => response.end());
+  await connection.call(read, new Deadline());
+  await sleep(10);
+  server.closeAllConnections();
+  await connection.call(write, new Deadline());
+});
+
+test("a call without a timeout lasts only while the peer answers", { timeout: 30_000 }, async (context) => {
+  let statusCount = 0;
+  const { connection } = await startServer(context, ({ url }, response) => {
+    if (url?.startsWith("/v1/status") && ++statusCount === 1) response.end();
+  });
+  const controller = new AbortController();
+  const aborted = connection.call({ ...read, isLong: true }, new Deadline({ signal: controller.signal }));
+  await sleep(50);
+  controller.abort();
+  await assert.rejects(aborted, { name: "AbortError" });
+  await assert.rejects(connection.call({ ...write, isLong: true }, new Deadline()), { code: "connection", outcomeUnknown: true });
+  assert.equal(statusCount, 2);
 });

@@ -142,11 +142,11 @@ func TestListingThatTimesOutHasTheEntriesOfSmallSenders(t *testing.T) {
 	f := startFixture(t, 4, record.InboxLimits{StrangerCapacity: record.MaxInboxCapacity, TicketCapacity: 1})
 	f.storeEntries(f.members, f.signEntries(nil, 3, 0, 2*record.MaxInboxCapacity))
 	expected := []record.ItemID{f.appendWithTicket("a"), f.appendWithTicket("b"), f.appendWithTicket("c"), f.appendWithTicket("d")}
-	entries, err := f.tryList(f.owner)
+	entries, err := f.listWithin(f.owner, lookup.DefaultTimeout)
 	require.ErrorIs(t, err, lookup.ErrIncomplete)
 	require.Subset(t, collectIDs(entries), expected)
 	for attemptCount := 1; err != nil && attemptCount < 4; attemptCount++ {
-		entries, err = f.tryList(f.owner)
+		entries, err = f.listWithin(f.owner, lookup.DefaultTimeout)
 	}
 	require.NoError(t, err)
 	require.Len(t, entries, 2*record.MaxInboxCapacity+len(expected))
@@ -212,20 +212,27 @@ func TestAcknowledgementsThatNoRotationFreesCauseNone(t *testing.T) {
 	require.EqualValues(t, 1, f.getFloor())
 }
 
+// A short-lived client exits when its call returns, so the rotation must not outlast a call with the default timeout.
 func TestRotationCarriesAFullInboxAtTheDefaultUploadLimit(t *testing.T) {
 	slowtest.Skip(t)
-	f := startFixture(t, 64, testLimits)
-	kept := f.storeEntries(f.members, f.signEntries(nil, 2, 0, int(testLimits.StrangerCapacity)))
-	f.rotate(1)
-	var unknown []record.ItemID
-	for index := range len(kept) + 64 {
-		unknown = append(unknown, record.ItemID{1, byte(index >> 8), byte(index)})
+	for _, timeout := range []time.Duration{0, lookup.DefaultTimeout} {
+		f := startFixture(t, 64, testLimits)
+		kept := f.storeEntries(f.members, f.signEntries(nil, 2, 0, int(testLimits.StrangerCapacity)))
+		f.rotate(1)
+		var unknown []record.ItemID
+		for index := range len(kept) + 64 {
+			unknown = append(unknown, record.ItemID{1, byte(index >> 8), byte(index)})
+		}
+		f.RunFor(10 * time.Second)
+		require.NoError(t, static.Await(f.Cluster, func(onDone func(error)) {
+			f.owner.Acknowledge(f.Owner, inboxName, unknown, lookup.WriteOptions{Timeout: timeout}, onDone)
+		}))
+		if timeout != 0 {
+			f.RunFor(time.Minute)
+		}
+		require.EqualValues(t, 3, f.getFloor())
+		require.ElementsMatch(t, kept, f.listIDs())
 	}
-	f.RunFor(10 * time.Second)
-	f.acknowledge(unknown...)
-	f.RunFor(time.Minute)
-	require.EqualValues(t, 3, f.getFloor())
-	require.ElementsMatch(t, kept, f.listIDs())
 }
 
 func TestConcurrentRotationDoesNotUndoNewLimits(t *testing.T) {

@@ -44,10 +44,12 @@ type Entry struct {
 type operation struct {
 	*Client
 
-	owner      identity.ID
-	name       string
-	deadline   time.Duration
-	cancelStep env.Cancel
+	owner    identity.ID
+	name     string
+	deadline time.Duration
+	// restartsTimeout gives each step the default timeout from its latest progress, instead of the time until deadline.
+	restartsTimeout bool
+	cancelStep      env.Cancel
 	// era is that of the range at the latest read of the operation.
 	era uint16
 }
@@ -64,9 +66,17 @@ func (o *operation) getRemainingTime() time.Duration {
 	return max(o.deadline-o.Env.Now(), time.Nanosecond)
 }
 
+// getStepTimeout returns the timeout option of a listing or a write.
+func (o *operation) getStepTimeout() time.Duration {
+	if o.restartsTimeout {
+		return 0
+	}
+	return o.getRemainingTime()
+}
+
 // list passes the listing to onDone also with lookup.ErrNotFound, lookup.ErrReopened and lookup.ErrIncomplete.
 func (o *operation) list(options lookup.ListOptions, onDone func(*quorum.Listing, error)) {
-	options.Timeout = o.getRemainingTime()
+	options.Timeout = o.getStepTimeout()
 	o.cancelStep = o.Lookup.List(o.getKey(), options, func(listing *quorum.Listing, err error) {
 		if listing != nil {
 			o.era = listing.Eras.Current
@@ -91,7 +101,7 @@ func hasItems(err error) bool { return err == nil || errors.Is(err, lookup.ErrIn
 var errNoInbox = fmt.Errorf("%w: the owner has not created this inbox", lookup.ErrNotFound)
 
 func (o *operation) write(control *record.Record, records []*record.Record, onDone func(error)) {
-	o.cancelStep = o.Lookup.WriteInbox(control, o.era, records, o.getRemainingTime(), onDone)
+	o.cancelStep = o.Lookup.WriteInbox(control, o.era, records, o.getStepTimeout(), onDone)
 }
 
 // sign returns a record of the inbox. The callers have checked the name and the value.
@@ -114,6 +124,7 @@ func getGeneration(r *record.Record) uint64 {
 // lookup.ErrIncomplete it passes some of them.
 func (c *Client) List(owner identity.ID, name string, timeout time.Duration, onDone func([]Entry, error)) env.Cancel {
 	o := c.newOperation(owner, name, timeout)
+	o.restartsTimeout = timeout == 0
 	o.list(lookup.ListOptions{}, func(listing *quorum.Listing, err error) { onDone(convertListing(listing, err)) })
 	return o.stop
 }

@@ -87,9 +87,13 @@ func (f *fixture) acknowledge(ids ...record.ItemID) {
 	require.NoError(f.T, static.Await(f.Cluster, func(onDone func(error)) { f.owner.Acknowledge(f.Owner, inboxName, ids, lookup.WriteOptions{}, onDone) }))
 }
 
-func (f *fixture) tryList(reader *inbox.Client) (entries []inbox.Entry, err error) {
+func (f *fixture) tryList(reader *inbox.Client) ([]inbox.Entry, error) {
+	return f.listWithin(reader, 0)
+}
+
+func (f *fixture) listWithin(reader *inbox.Client, timeout time.Duration) (entries []inbox.Entry, err error) {
 	err = static.Await(f.Cluster, func(onDone func(error)) {
-		reader.List(f.Owner.ID(), inboxName, 0, func(listed []inbox.Entry, err error) {
+		reader.List(f.Owner.ID(), inboxName, timeout, func(listed []inbox.Entry, err error) {
 			entries = listed
 			onDone(err)
 		})

@@ -85,7 +85,7 @@ func (o *ownerOperation) writeControl(control *record.Record, onDone func(saved 
 // DiscardOverflow removes entries of the strangers, or of a ticket, until they no longer exceed what members list.
 func (c *Client) DiscardOverflow(owner *identity.Key, name string, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 	o := c.newOwnerOperation(owner, name, options)
-	o.discardsOverflow = true
+	o.discardsOverflow, o.restartsTimeout = true, options.Timeout == 0
 	o.discardOverflow(maxDiscardRotations, o.withOutcome(onDone))
 	return o.stop
 }
@@ -134,6 +134,7 @@ func (c *Client) Acknowledge(owner *identity.Key, name string, ids []record.Item
 	if slices.Contains(ids, record.ItemID{}) {
 		return c.Env.After(0, func() { onDone(fmt.Errorf("%w: an entry id is zero", record.ErrInvalid)) })
 	}
+	o.restartsTimeout = options.Timeout == 0
 	o.acknowledge(slices.DeleteFunc(slices.Clone(ids), record.ItemID.IsAnnouncement), o.withOutcome(onDone))
 	return o.stop
 }
@@ -164,6 +165,10 @@ func (o *ownerOperation) acknowledge(ids []record.ItemID, onDone func(error)) {
 		o.writeEffect(control, acknowledgements, func(err error) {
 			switch {
 			case errors.Is(err, record.ErrInvalid):
+				// A repetition is no progress.
+				if o.restartsTimeout {
+					o.restartsTimeout, o.deadline = false, o.Env.Now()+lookup.DefaultTimeout
+				}
 				o.acknowledge(ids, onDone)
 			case err != nil || listing.IsPartial || !o.isRotationDue(after):
 				onDone(cmp.Or(err, quotaErr))
@@ -184,23 +189,28 @@ func countAcknowledged(listing *quorum.Listing) (count int) {
 	return count
 }
 
-// startRotation retires the floor of listing. onDone runs when that ends, or after half of the remaining time.
-// The rotation then goes on, because carrying some hundred entries takes longer. A later call repeats a failed one.
+// startRotation retires the floor of listing. onDone runs when that ends, because a short-lived client would otherwise never
+// carry some hundred entries. With a set timeout, it runs after half of the remaining time, and the rotation goes on. A later
+// call repeats a failed one.
 func (o *ownerOperation) startRotation(listing *quorum.Listing, onDone func()) {
 	isWaiting := true
-	cancelTimer := o.Env.After(o.getRemainingTime()/2, func() {
-		isWaiting = false
-		onDone()
-	})
+	var cancelTimer env.Cancel
+	if !o.restartsTimeout {
+		cancelTimer = o.Env.After(o.getRemainingTime()/2, func() {
+			isWaiting = false
+			onDone()
+		})
+	}
 	o.cancelStep = func() {
 		isWaiting = false
-		cancelTimer()
+		cancelTimer.Stop()
 	}
 	if o.rotating == nil {
 		o.rotating = map[keyspace.Key]bool{}
 	}
 	o.rotating[o.getKey()] = true
 	rotation := o.newOwnerOperation(o.key, o.name, lookup.WriteOptions{Timeout: rotationTimeout})
+	rotation.restartsTimeout = o.restartsTimeout
 	rotation.rotate(listing, buildRotation(listing), func(*record.Record, error) {
 		delete(o.rotating, o.getKey())
 		if isWaiting {

@@ -38,8 +38,8 @@ func (j *writeJob) startBatch(records []*record.Record, isPrepared bool) {
 		prefix = cached.Config.Prefix
 	}
 	_, size := countFitting(records, prefix)
-	b.cancelRound = c.env.After(j.deadline-c.env.Now(), func() { j.replaceBatch(b, newQueueTimeoutError(key)) })
-	b.releaseWindow = c.writes.Enqueue(records[0], key, size, j.deadline, func(err error) {
+	b.cancelRound = c.env.After(j.deadline.at-c.env.Now(), func() { j.replaceBatch(b, newQueueTimeoutError(key)) })
+	b.releaseWindow = c.writes.Enqueue(records[0], key, size, j.deadline.at, func(err error) {
 		b.cancelRound()
 		if err != nil {
 			j.replaceBatch(b, err)
@@ -78,7 +78,7 @@ func countFitting(records []*record.Record, prefix keyspace.Prefix) (count, size
 // awaitRoute keeps the records that fit, so that no promise is built in vain. The others continue in another batch.
 func (b *batch) awaitRoute() {
 	j, key := b.job, b.records[0].Key()
-	b.cancelRound = j.client.awaitRoute(key, j.deadline, func(prefix keyspace.Prefix, err error) {
+	b.cancelRound = j.client.awaitRoute(key, j.deadline.at, func(prefix keyspace.Prefix, err error) {
 		if err != nil {
 			j.replaceBatch(b, err)
 			return
@@ -147,7 +147,7 @@ func (b *batch) newRound(needsTime bool, onDone func(roundResult)) *round {
 }
 
 func (b *batch) startRound(r *round) {
-	r.start(b.job.deadline)
+	r.start(b.job.deadline.at)
 	b.cancelRound = r.stop
 }
 
@@ -172,6 +172,7 @@ func (b *batch) dropRecord(dropped *record.Record, err error) {
 }
 
 func (b *batch) finish() {
+	b.job.deadline.noteProgress()
 	b.releaseWindow(true)
 	for _, saved := range b.records {
 		b.job.client.rememberSaved(saved)

@@ -28,7 +28,7 @@ type inboxWrite struct {
 	control  *record.Record
 	era      uint16
 	unsent   []*record.Record
-	deadline time.Duration
+	deadline transferDeadline
 	onDone   func(error)
 	running  []*inboxBatch
 	isSent   bool
@@ -45,7 +45,7 @@ type inboxBatch struct {
 // that no member judges by an older one. If the members' control record excludes a record, the error wraps record.ErrInvalid.
 // So it does if the range has left era, in which the caller has read the inbox.
 func (c *Client) WriteInbox(control *record.Record, era uint16, records []*record.Record, timeout time.Duration, onDone func(error)) env.Cancel {
-	w := &inboxWrite{client: c, control: control, era: era, unsent: records, deadline: c.computeDeadline(timeout)}
+	w := &inboxWrite{client: c, control: control, era: era, unsent: records, deadline: c.newTransferDeadline(timeout)}
 	w.onDone = func(err error) {
 		if err == nil {
 			c.rememberSaved(control)
@@ -77,15 +77,15 @@ func (w *inboxWrite) startBatch() {
 	w.unsent, w.running = w.unsent[count-1:], append(w.running, b)
 	r := &round{client: c, readEra: w.era, onSend: func() { w.isSent = true }, onDone: func(result roundResult) { w.finishBatch(b, result) }}
 	r.write = message.Write{Records: records[:count], WriteTerms: message.WriteTerms{AllowsNewer: true}}
-	b.cancelStep = c.env.After(w.deadline-c.env.Now(), func() { r.onDone(roundResult{err: newQueueTimeoutError(key)}) })
-	b.releaseWindow = c.writes.Enqueue(w.control, key, size, w.deadline, func(err error) {
+	b.cancelStep = c.env.After(w.deadline.at-c.env.Now(), func() { r.onDone(roundResult{err: newQueueTimeoutError(key)}) })
+	b.releaseWindow = c.writes.Enqueue(w.control, key, size, w.deadline.at, func(err error) {
 		if err != nil {
 			r.onDone(roundResult{err: err})
 			return
 		}
 		b.cancelStep()
 		b.cancelStep = r.stop
-		r.start(w.deadline)
+		r.start(w.deadline.at)
 	})
 }
 
@@ -101,6 +101,7 @@ func (w *inboxWrite) finishBatch(b *inboxBatch, result roundResult) {
 		w.stop()
 		w.onDone(AddOutcome(result.err, w.isSent))
 	case len(w.unsent) > 0:
+		w.deadline.noteProgress()
 		w.startBatch()
 	case len(w.running) == 0:
 		w.onDone(nil)

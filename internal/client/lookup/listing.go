@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -19,7 +18,7 @@ import (
 )
 
 const (
-	// In each tick, a listing asks more voters of each set that it has not covered yet.
+	// listingTickInterval is also the silence after which a listing asks further voters.
 	listingTickInterval = 500 * time.Millisecond
 	// retryTickCount is the number of ticks after which it asks failed voters again, and doubles its allowance.
 	retryTickCount = 4
@@ -27,7 +26,8 @@ const (
 
 // ListOptions control one List.
 type ListOptions struct {
-	// Timeout is the time after which the listing is unavailable. Zero selects DefaultTimeout.
+	// Timeout is the time after which the listing is unavailable. Zero selects DefaultTimeout, which counts from
+	// the latest progress. So does PartialTimeout then.
 	Timeout time.Duration
 	// MinControl makes only those members count whose control record has at least that sequence.
 	MinControl uint64
@@ -52,13 +52,14 @@ func CheckCompleteness(listing *quorum.Listing) error {
 // listingRead is the operation of List. Members vote with a digest of their set of items, and it fetches the sets that
 // differ from its own. spec/inbox.pml is the model.
 type listingRead struct {
-	client  *Client
-	key     keyspace.Key
-	options ListOptions
-	// From partialAt on, a partial listing ends the operation.
-	deadline, partialAt time.Duration
-	onDone              func(*quorum.Listing, error)
-	held                *quorum.Listing
+	client   *Client
+	key      keyspace.Key
+	options  ListOptions
+	deadline transferDeadline
+	// From partialMargin before the deadline on, a partial listing ends the operation.
+	partialMargin time.Duration
+	onDone        func(*quorum.Listing, error)
+	held          *quorum.Listing
 	// covered holds the votes whose sets held covers.
 	covered map[record.Version]bool
 	// omittedTags holds the tags of the overflow markers in the set of each vote.
@@ -68,18 +69,21 @@ type listingRead struct {
 	call    *collection.Call
 	fetcher *setFetcher
 	// initialControl is the sequence of the control record that was held before any member voted.
-	initialControl uint64
-	cancelTick     env.Cancel
+	initialControl            uint64
+	cancelTick, cancelTimeout env.Cancel
 }
 
 // List passes the state of the collection of key to onDone, with every item that was saved before the call or a newer
 // version. The listing must not be modified. It is also set with ErrReopened and ErrIncomplete.
 func (c *Client) List(key keyspace.Key, options ListOptions, onDone func(*quorum.Listing, error)) env.Cancel {
 	r := &listingRead{
-		client: c, key: record.DeriveListingKey(key), options: options, deadline: c.computeDeadline(options.Timeout),
+		client: c, key: record.DeriveListingKey(key), options: options, deadline: c.newTransferDeadline(options.Timeout),
 		onDone: onDone, held: quorum.NewListing(key), covered: map[record.Version]bool{}, omittedTags: map[record.Version][]uint32{},
 	}
-	r.partialAt = c.env.Now() + cmp.Or(options.PartialTimeout, r.deadline-c.env.Now()-listingTickInterval*3/2)
+	r.partialMargin = listingTickInterval * 3 / 2
+	if options.PartialTimeout != 0 {
+		r.partialMargin = resolveTimeout(options.Timeout) - options.PartialTimeout
+	}
 	cached, found := c.cache.listings.Get(r.key)
 	if found {
 		r.held = cached.Clone()
@@ -91,15 +95,32 @@ func (c *Client) List(key keyspace.Key, options ListOptions, onDone func(*quorum
 func (r *listingRead) startAttempt() {
 	r.covered[r.held.ComputeVersion()] = true
 	r.fetcher, r.initialControl = nil, r.held.GetControl().Version.Sequence
-	r.call = r.client.collector.NewRead(r, r.key, r.deadline, nil)
-	r.call.FailAtDeadline(func(err error) { r.onDone(nil, err) })
+	r.call = r.client.collector.NewRead(r, r.key, r.deadline.at, nil)
+	r.awaitDeadline()
 	r.call.AddCleanup(func() {
+		r.cancelTimeout()
 		r.cancelTick.Stop()
 		// The next listing continues from here, so a collection that takes longer than one timeout is listed in the end.
 		r.client.cache.listings.Add(r.key, r.held.Clone())
 	})
 	r.scheduleTick()
 	r.call.StartRead()
+}
+
+func (r *listingRead) awaitDeadline() {
+	r.cancelTimeout = r.client.env.After(r.deadline.at-r.client.env.Now(), func() {
+		if r.client.env.Now() < r.deadline.at {
+			r.awaitDeadline()
+			return
+		}
+		r.call.Stop()
+		r.onDone(nil, r.call.BuildTimeoutError())
+	})
+}
+
+func (r *listingRead) noteProgress() {
+	r.deadline.noteProgress()
+	r.call.Deadline = r.deadline.at
 }
 
 func (r *listingRead) scheduleTick() {

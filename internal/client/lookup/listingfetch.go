@@ -3,16 +3,13 @@ package lookup
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
-	"pollen.example/pollen/internal/network/rpc"
 )
 
 const (
@@ -21,12 +18,6 @@ const (
 	// Anyone can sign entries, so a set adds at most firstAllowance items that may have no honest holder. That doubles
 	// every retryTickCount ticks.
 	firstAllowance = 16
-	// parallelSourceCount is the number of voters that supply the records of a large set at once.
-	// Each tick allows hedgeCount more.
-	parallelSourceCount, hedgeCount = 4, 2
-	fetchTimeout                    = 3 * time.Second
-	// fetchReplySize saves the round trip for an address check if the reply is small.
-	fetchReplySize = 2800
 )
 
 // setFetcher obtains the sets for which the members of one configuration have voted.
@@ -40,9 +31,11 @@ type setFetcher struct {
 	sets []*votedSet
 	// holders has, for each missing item, the voters of the known sets that include it.
 	holders map[record.Item]ring.Slots
-	// requestedAt holds the time of the first request for each item, by any set.
-	requestedAt map[record.Item]time.Duration
-	tickCount   int
+	// firstRequests holds the first request for each item, by any set.
+	firstRequests map[record.Item]*fetchRequest
+	// window limits the active requests for records. The latest useful reply to one has arrived in progressTick.
+	window, progressTick int
+	tickCount            int
 }
 
 // votedSet is the progress with one version that members have voted for.
@@ -52,17 +45,20 @@ type votedSet struct {
 	// missing is valid once isListed is set. It holds the items that the listing lacks.
 	missing  []record.Item
 	isListed bool
-	// requestedAt holds the time of the latest request of this set for each item.
-	requestedAt map[record.Item]time.Duration
-	// The latest request to a voter is running, or else it has answered or failed.
-	running, answered, failed ring.Slots
-	firstTick                 int
+	// maxPagedCount is the highest number of items that the pages of one voter have had.
+	maxPagedCount int
+	// running holds the requests that have not ended, and latestRequests the latest one for each item.
+	running        []*fetchRequest
+	latestRequests map[record.Item]*fetchRequest
+	// The latest request to a voter has been answered, promptly or slowly, or has failed.
+	prompt, slow, failed ring.Slots
+	firstTick            int
 }
 
 func newSetFetcher(r *listingRead, route *routing.Route) *setFetcher {
 	return &setFetcher{
 		listingRead: r, route: route, votes: quorum.NewTally(route.Config),
-		holders: map[record.Item]ring.Slots{}, requestedAt: map[record.Item]time.Duration{},
+		holders: map[record.Item]ring.Slots{}, firstRequests: map[record.Item]*fetchRequest{}, window: firstFetchWindow,
 	}
 }
 
@@ -123,7 +119,7 @@ func (f *setFetcher) listOverfull() (tags []uint32, omitting ring.Slots) {
 
 // buildPartial returns the items that a quorum has not replaced, or nil if it is too early for that or no key is decided.
 func (f *setFetcher) buildPartial() *quorum.Listing {
-	if f.client.env.Now() < f.partialAt || f.held.GetControl().Record == nil {
+	if f.client.env.Now() < f.deadline.at-f.partialMargin || f.held.GetControl().Record == nil {
 		return nil
 	}
 	undecided, hasQuorum := f.listUndecided(f.options.MinControl, 0)
@@ -166,7 +162,7 @@ func (f *setFetcher) addVotes(latest *quorum.Tally) {
 		f.votes.Retain(f.votes.Voted().Without(slot))
 		f.votes.Add(f.route.Config.Members[slot].ID, vote)
 		if !slices.ContainsFunc(f.sets, func(set *votedSet) bool { return set.version == vote.Version }) {
-			f.sets = append(f.sets, &votedSet{version: vote.Version, requestedAt: map[record.Item]time.Duration{}, firstTick: f.tickCount})
+			f.sets = append(f.sets, &votedSet{version: vote.Version, latestRequests: map[record.Item]*fetchRequest{}, firstTick: f.tickCount})
 		}
 	}
 }
@@ -224,94 +220,6 @@ func (f *setFetcher) hasHonestHolder(item record.Item) bool {
 	return f.votes.IncludesHonestMember(f.holders[item])
 }
 
-// sendRequests keeps enough voters of set busy.
-func (f *setFetcher) sendRequests(set *votedSet) {
-	sourceCount := 1 + hedgeCount*(f.tickCount-set.firstTick)
-	if set.isListed {
-		sourceCount += parallelSourceCount - 1
-	}
-	for set.running.Count() < sourceCount {
-		idle := set.voters &^ set.running &^ set.failed
-		if idle == 0 {
-			return
-		}
-		if !set.isListed {
-			f.requestPage(set, f.chooseSource(set, idle), nil)
-			continue
-		}
-		batch := f.selectBatch(set)
-		if len(batch) == 0 {
-			return
-		}
-		f.requestRecords(set, f.chooseSource(set, idle), batch)
-	}
-}
-
-// chooseSource prefers a voter that has answered, and at first the nearest. Faulty ones may all be near, so others are random.
-func (f *setFetcher) chooseSource(set *votedSet, idle ring.Slots) (slot int) {
-	if f.tickCount == set.firstTick {
-		idle = cmp.Or(idle&f.route.Frontends, idle)
-	}
-	ranked := f.client.ranker.Rank(f.route.Config, cmp.Or(idle&set.answered, idle), func(int) time.Duration { return 0 })
-	if set.running|set.failed == 0 {
-		return ranked[0]
-	}
-	return ranked[f.client.env.Random().IntN(len(ranked))]
-}
-
-// selectBatch returns missing items of set that are not on their way. Another set gets one tick for an item.
-func (f *setFetcher) selectBatch(set *votedSet) (batch []record.Item) {
-	now, unconfirmedCount := f.client.env.Now(), 0
-	for _, item := range set.missing {
-		if !f.hasHonestHolder(item) {
-			unconfirmedCount++
-		}
-	}
-	isAllowed := unconfirmedCount <= firstAllowance<<min(f.tickCount/retryTickCount, 16)
-	for _, item := range set.missing {
-		isRequested := env.IsRecent(max(f.requestedAt[item], set.requestedAt[item]), now, listingTickInterval)
-		if !isRequested && len(batch) < message.MaxKeyCount && (isAllowed || f.hasHonestHolder(item)) {
-			batch = append(batch, item)
-		}
-	}
-	return batch
-}
-
-// sendRequest passes the reply of slot to handleReply. If that returns false, or no reply comes, the voter has failed.
-func sendRequest[R message.Message](f *setFetcher, set *votedSet, slot int, request message.Message, handleReply func(R) bool) {
-	set.running = set.running.With(slot)
-	options, call := rpc.CallOptions{Timeout: fetchTimeout, ReplySize: fetchReplySize}, f.call
-	call.AddCleanup(rpc.Call(f.client.transport, f.route.Contact(slot), request, options, func(reply R, err error) {
-		set.running = set.running.Without(slot)
-		if err == nil && handleReply(reply) {
-			set.answered = set.answered.With(slot)
-		} else {
-			set.failed = set.failed.With(slot)
-		}
-		call.Advance()
-	}))
-}
-
-// requestPage asks slot for the items of set that follow items.
-func (f *setFetcher) requestPage(set *votedSet, slot int, items []record.Item) {
-	request := &message.ListingRequest{Key: f.key, Version: set.version, Offset: uint32(len(items))}
-	sendRequest(f, set, slot, request, func(page *message.ListingPage) bool {
-		for _, listed := range page.Items {
-			items = append(items, record.Item{Key: record.DeriveItemKey(record.MaskItem(f.key), listed.ID), Version: listed.Version})
-		}
-		switch {
-		case set.isListed:
-		case len(page.Items) == message.MaxPageItems && len(items) < maxListedItems:
-			f.requestPage(set, slot, items)
-		case record.ComputeListingVersion(items) == set.version:
-			f.setItems(set, items)
-		default:
-			return false
-		}
-		return true
-	})
-}
-
 // setItems notes the items of set. It orders them so that a flood delays neither the control record nor other senders.
 func (f *setFetcher) setItems(set *votedSet, items []record.Item) {
 	counts := map[uint32]int{}
@@ -334,27 +242,4 @@ func (f *setFetcher) setItems(set *votedSet, items []record.Item) {
 		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.Version.Sequence, a.Version.Sequence))
 	})
 	set.missing, set.isListed, f.omittedTags[set.version] = items, true, omittedTags
-}
-
-// requestRecords asks slot for the records of batch.
-func (f *setFetcher) requestRecords(set *votedSet, slot int, batch []record.Item) {
-	var keys []keyspace.Key
-	for _, item := range batch {
-		keys, set.requestedAt[item] = append(keys, item.Key), f.client.env.Now()
-		f.requestedAt[item] = cmp.Or(f.requestedAt[item], f.client.env.Now())
-	}
-	isUnrequested := func(supplied *record.Record) bool {
-		return !slices.Contains(keys, supplied.Key()) && supplied.Key() != record.MaskItem(f.key)
-	}
-	sendRequest(f, set, slot, &message.RecordBatchRequest{Keys: keys}, func(reply *message.RecordBatch) bool {
-		isValid := !slices.ContainsFunc(reply.Records, isUnrequested) && f.addRecords(reply.Records)
-		isComplete := true
-		for _, item := range batch {
-			isComplete = isComplete && f.held.Covers(item)
-			delete(set.requestedAt, item)
-			// A time that is not zero, and not recent.
-			f.requestedAt[item] = -listingTickInterval
-		}
-		return isValid && (isComplete || message.CountValueBytes(reply.Records) >= message.MaxBatchSize && f.held.Covers(batch[0]))
-	})
 }

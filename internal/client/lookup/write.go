@@ -16,7 +16,7 @@ import (
 
 // WriteOptions control one Write or Put.
 type WriteOptions struct {
-	// Timeout limits the whole write. Zero selects DefaultTimeout.
+	// Timeout limits the whole write. Zero selects DefaultTimeout, which counts from the latest saved record.
 	Timeout time.Duration
 	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
 	Lifetime time.Duration
@@ -62,7 +62,7 @@ func (o *WriteOptions) reportAttempt(signed *record.Record) {
 type writeJob struct {
 	client   *Client
 	options  WriteOptions
-	deadline time.Duration
+	deadline transferDeadline
 	onDone   func(error)
 
 	// time is the latest network time that the job has measured, or zero.
@@ -89,7 +89,7 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 		return c.enqueuePut(&put{draft: *newest[0], options: options, onDone: func(_ *record.Record, err error) { onDone(err) }})
 	}
 	job := &writeJob{
-		client: c, options: options, deadline: c.computeDeadline(options.Timeout), onDone: onDone,
+		client: c, options: options, deadline: c.newTransferDeadline(options.Timeout), onDone: onDone,
 		attempted: map[*record.Record]bool{},
 	}
 	// Writers start at different ranges, so that a bulk load spreads over all groups.
@@ -104,7 +104,7 @@ func (j *writeJob) startAfterChecks(records []*record.Record, aliases []BlobAlia
 		j.start(records)
 		return
 	}
-	j.cancelRead = j.client.checkNoBlob(aliases[0], j.deadline, func(err error) {
+	j.cancelRead = j.client.checkNoBlob(aliases[0], j.deadline.at, func(err error) {
 		if err != nil {
 			j.onDone(err)
 		} else {
@@ -120,7 +120,7 @@ func (j *writeJob) start(records []*record.Record) {
 		j.startBatch(records, false)
 		return
 	}
-	j.cancelRead = j.client.timeQueries.awaitSample(records[index].Key(), j.deadline, func(sample timeSample, err error) {
+	j.cancelRead = j.client.timeQueries.awaitSample(records[index].Key(), j.deadline.at, func(sample timeSample, err error) {
 		for _, r := range records {
 			err = cmp.Or(err, j.checkExpiry(r, sample))
 		}

@@ -76,13 +76,13 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 		newTimedRoute(http.MethodDelete, "/v1/accounts/self/devices/{device}", a.changeDevice((*pollen.Client).RevokeDevice)),
 		newTimedRoute(http.MethodPut, "/v1/accounts/{account}/records/{name}", a.putOwnRecord, "expires_in", "expires_at"),
 		newTimedRoute(http.MethodDelete, "/v1/accounts/{account}/records/{name}", a.deleteOwnRecord),
-		newTimedRoute(http.MethodGet, "/v1/accounts/{account}/records", a.listRecords),
+		newTransferRoute(http.MethodGet, "/v1/accounts/{account}/records", a.listRecords),
 		newTimedRoute(http.MethodGet, "/v1/accounts/{account}", a.getAccount),
 		newTimedRoute(http.MethodPut, "/v1/inboxes/self/{name}", a.createInbox),
-		newTimedRoute(http.MethodDelete, "/v1/inboxes/self/{name}", a.acknowledgeEntries, "entry"),
+		newTransferRoute(http.MethodDelete, "/v1/inboxes/self/{name}", a.acknowledgeEntries, "entry"),
 		newTimedRoute(http.MethodPost, "/v1/inboxes/{owner}/{name}", a.appendEntry, "ticket"),
-		newTimedRoute(http.MethodGet, "/v1/inboxes/{owner}/{name}", a.listEntries),
-		newTimedRoute(http.MethodDelete, "/v1/inbox-overflow/self/{name}", a.discardOverflow),
+		newTransferRoute(http.MethodGet, "/v1/inboxes/{owner}/{name}", a.listEntries),
+		newTransferRoute(http.MethodDelete, "/v1/inbox-overflow/self/{name}", a.discardOverflow),
 		newTimedRoute(http.MethodGet, "/v1/inbox-tickets/self/{name}", a.issueTicket, "label"),
 		{Method: http.MethodGet, Path: "/v1/inbox-events/{owner}/{name}", Parameters: []string{"partial"}, Handler: a.watchInbox},
 		a.newBatchRoute(),
@@ -109,6 +109,11 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 // newTimedRoute returns a route with the default timeout.
 func newTimedRoute(method, path string, handler Handler, parameters ...string) Route {
 	return Route{Method: method, Path: path, Handler: handler, Parameters: parameters, DefaultTimeout: defaultTimeout}
+}
+
+// newTransferRoute leaves the default timeout to the client, which counts it from the latest progress.
+func newTransferRoute(method, path string, handler Handler, parameters ...string) Route {
+	return Route{Method: method, Path: path, Handler: handler, Parameters: parameters}
 }
 
 // checkIdentity refuses a client that expects another network or owner, as after a restart on a new data directory.

@@ -270,7 +270,6 @@ func (a *apiTest) testLargeValues(t *testing.T) {
 	post := func(operation, target, body string) string {
 		return decodeJSON[map[string]string](t, a.expect(t, 200, call{operation, target, body, nil}).body)["value_hash"]
 	}
-	// The last chunk is beyond those that the peer reads before its first byte.
 	value := strings.Repeat("manifest.", 4*4096)
 	hash := post("postLargeValue", "/v1/large-values/self", value)
 	require.Equal(t, value, a.expect(t, 200, call{operation: "getLargeValue", target: "/v1/large-values/self/" + hash}).body)

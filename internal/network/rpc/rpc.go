@@ -85,6 +85,8 @@ type CallOptions struct {
 	// PostponesRetry, if set, runs when a retransmission of an unanswered request is due, and returns true to wait
 	// for another retransmission timeout.
 	PostponesRetry func() bool
+	// OnFragment, if set, runs for each new fragment of a reply. It must not use the transport.
+	OnFragment func()
 	// Stream keeps the call open after a reply: onReply runs for each reply, and finally with
 	// ErrTimeout unless the call is cancelled.
 	Stream bool

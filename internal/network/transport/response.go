@@ -73,6 +73,9 @@ func (t *Endpoint) handleReply(in *incoming) {
 	}
 	if isNew {
 		c.silenceCount = 0
+		if c.options.OnFragment != nil {
+			c.options.OnFragment()
+		}
 		if c.request.isStateTransfer() {
 			// A slow transfer that makes progress gets up to twice its timeout.
 			c.deadline = max(c.deadline, min(t.env.Now()+maxRetryInterval, c.startedAt+2*c.options.Timeout))

@@ -1,0 +1,75 @@
+package pollen
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestChunkWindowFollowsTheLink(t *testing.T) {
+	const chunkCount, roundTrip = MaxLargeValueSize / MaxValueSize, 100 * time.Millisecond
+	for _, bytesPerSecond := range []time.Duration{32_000, 125_000, 1_000_000} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			var idleAt time.Time
+			var maxDelay time.Duration
+			chunkTime, startedAt := MaxValueSize*time.Second/bytesPerSecond, time.Now()
+			getChunk := func(context.Context, int) ([]byte, error) {
+				mutex.Lock()
+				delay := max(time.Until(idleAt), 0)
+				idleAt, maxDelay = time.Now().Add(delay+chunkTime), max(maxDelay, delay)
+				mutex.Unlock()
+				time.Sleep(delay + chunkTime + roundTrip)
+				return nil, nil
+			}
+			require.NoError(t, transferChunks(t.Context(), chunkCount, maxGetDelay, getChunk, func(int, []byte) error { return nil }))
+			require.Less(t, time.Since(startedAt), 2*chunkCount*chunkTime)
+			require.Less(t, maxDelay, time.Second, "queue delay")
+		})
+	}
+}
+
+func TestCallsWithADeadlineDrainABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		errRefused, remaining := errors.New("refused"), map[EntryID]bool{}
+		for index := range byte(60) {
+			remaining[EntryID{index}] = true
+		}
+		for range 4 {
+			var entries []Entry
+			for index := range byte(60) {
+				if remaining[EntryID{index}] {
+					entries = append(entries, Entry{ID: EntryID{index}})
+				}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			handle := func(entry Entry) error {
+				time.Sleep(100 * time.Millisecond)
+				if entry.ID == (EntryID{}) {
+					return errRefused
+				}
+				return nil
+			}
+			err := handleEntries(ctx, entries, handle, func(ids []EntryID) error {
+				time.Sleep(300 * time.Millisecond)
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, id := range ids {
+					remaining[id] = remaining[id] && ctx.Err() != nil
+				}
+				return ctx.Err()
+			})
+			cancel()
+			require.ErrorIs(t, err, errRefused)
+		}
+		for id, isRemaining := range remaining {
+			require.Equal(t, id == EntryID{}, isRemaining, id)
+		}
+	})
+}
