@@ -13,8 +13,16 @@ import (
 	"pollen.example/pollen/internal/format/record"
 )
 
-// recordName and recordAddress keep an argument byte for byte. kong's own decoders would replace
-// invalid UTF-8, and so name another record.
+// decodeString replaces kong's mapper for strings, which would replace invalid UTF-8, and so name another file or ticket.
+func decodeString(decoder *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoder.Scan.PopValue("string")
+	if err == nil {
+		target.SetString(fmt.Sprint(token.Value))
+	}
+	return err
+}
+
+// recordName and recordAddress also keep an argument byte for byte, and validate it.
 type (
 	recordName    string
 	recordAddress pollen.Address

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 
@@ -31,4 +32,18 @@ func TestInboxCommands(t *testing.T) {
 	s.run(exitNotFound, "inbox", "acknowledge", "--key=sender.key", "requests", id)
 	s.run(0, "inbox", "acknowledge", "requests", id)
 	require.JSONEq(t, `{"entries": []}`, s.run(0, "inbox", "list", "--json", address).stdout)
+}
+
+func TestArgumentsKeepBytesThatAreNotUTF8(t *testing.T) {
+	slowtest.Skip(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("needs arguments and file names of any bytes")
+	}
+	s := newShell(t)
+	s.environment = append(s.environment, "POLLEN_NETWORK="+pollentest.New(t, pollentest.Options{PeerCount: 1}).File)
+	s.run(0, "keygen")
+	require.NotEqual(t, s.run(0, "inbox", "ticket", "a", "\xe9").stdout, s.run(0, "inbox", "ticket", "a", "\xe8").stdout)
+	s.writeFile("caf\xe9", "value")
+	require.Equal(t, "value", s.run(0, "get", strings.TrimSpace(s.run(0, "put", "a", "caf\xe9").stdout)).stdout)
+	require.Contains(t, s.run(exitError, "export", "archive", "absent\xe9").stderr, "absent\xe9")
 }

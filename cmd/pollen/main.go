@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"strconv"
 	"syscall"
 
@@ -66,7 +67,7 @@ func run(ctx context.Context, arguments []string) error {
 	parser := kong.Must(new(commandLine),
 		kong.Name("pollen"), kong.Description(description), kong.DefaultEnvars("POLLEN"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)), kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.Vars{
 			"version": "pollen " + capabilities.GetVersion(), "config_file": locateConfigFile("config.toml"), "key_file": locateConfigFile("owner.key"),
 			"probe_key_file": locateConfigFile("probe.key"), "cache_directory": locateCacheDirectory(), "api_address": httpapi.DefaultAddress,

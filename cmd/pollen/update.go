@@ -10,8 +10,6 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"pollen.example/pollen"
 )
 
@@ -25,20 +23,7 @@ type updateCommand struct {
 	ExpiresIn  time.Duration `help:"Lifetime of the new value, such as 90s or 24h (default: unlimited)."`
 	Idempotent bool          `help:"Continue after an unknown outcome, which may apply the change twice." env:"-"`
 	Name       recordName    `arg:"" help:"The name of the record."`
-	Program    rawArguments  `arg:"" help:"After --, a program and its arguments."`
-}
-
-// rawArguments keeps the remaining arguments byte for byte, like recordName.
-type rawArguments []string
-
-var _ kong.MapperValue = (*rawArguments)(nil)
-
-// Decode implements kong.MapperValue.
-func (a *rawArguments) Decode(decoder *kong.DecodeContext) error {
-	for _, token := range decoder.Scan.PopWhile(kong.Token.IsValue) {
-		*a = append(*a, fmt.Sprint(token.Value))
-	}
-	return nil
+	Program    []string      `arg:"" help:"After --, a program and its arguments."`
 }
 
 // Help is a kong hook.

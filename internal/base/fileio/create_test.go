@@ -1,9 +1,11 @@
 package fileio
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -29,4 +31,15 @@ func TestCreatedFileIsNeverIncomplete(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestFileIsWrittenWhereChmodIsRefused(t *testing.T) {
+	setMode = func(*os.File, os.FileMode) error { return errors.ErrUnsupported }
+	defer func() { setMode = (*os.File).Chmod }()
+	path := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, Create(path, nil, PrivateMode))
+	require.NoError(t, Replace(path, nil, PrivateMode))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.True(t, runtime.GOOS == "windows" || info.Mode()&^PrivateMode == 0, "mode is %s", info.Mode())
 }

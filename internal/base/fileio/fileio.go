@@ -30,6 +30,9 @@ const createFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 // maxTextSize limits a configuration or key file.
 const maxTextSize = 1 << 20
 
+// setMode is a variable, so that a test can emulate a file system without modes.
+var setMode = (*os.File).Chmod
+
 // Read returns the content of a configuration or key file.
 func Read(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -114,7 +117,8 @@ func writeFile(
 	if err != nil {
 		return err
 	}
-	err = errors.Join(file.Chmod(mode), write(file), sync(file), file.Close())
+	_ = setMode(file, mode) // That only undoes the umask, and some file systems refuse the call.
+	err = errors.Join(write(file), sync(file), file.Close())
 	if err == nil {
 		err = move(file.Name(), path)
 	}
