@@ -17,3 +17,10 @@ func selectAllowedCores(cores []cpu.TimesStat) []cpu.TimesStat {
 		return err != nil || !allowed.IsSet(index)
 	})
 }
+
+// outranksNiceJobs reports whether the priority of this process is not lowered itself.
+func outranksNiceJobs() bool {
+	const defaultPriority = 20 // The system call returns 20 minus the nice value.
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	return err == nil && priority >= defaultPriority
+}

@@ -11,7 +11,7 @@ import (
 func (l *Loop) GetProcessorUtilization() float64 {
 	now := l.Now()
 	ofMachine := l.machineUtilization.Measure(now, func() time.Duration {
-		idleTime, isKnown := ReadIdleTime()
+		idleTime, isKnown := readIdleTime(outranksNiceJobs())
 		if !isKnown {
 			return now
 		}
@@ -22,11 +22,22 @@ func (l *Loop) GetProcessorUtilization() float64 {
 
 // ReadIdleTime returns the mean idle time of the cores on which this process may run, or false if that is unknown.
 // A tickless kernel measures that time, whereas it samples the busy times. It excludes what a hypervisor withholds.
-func ReadIdleTime() (time.Duration, bool) {
+func ReadIdleTime() (time.Duration, bool) { return readIdleTime(false) }
+
+// readIdleTime with includesNice also counts the time of jobs with a lowered priority, which yield the processor.
+func readIdleTime(includesNice bool) (time.Duration, bool) {
 	cores, _ := cpu.Times(true)
-	var seconds, coreCount float64
-	for _, core := range selectAllowedCores(cores) {
-		seconds, coreCount = seconds+core.Idle+core.Iowait, coreCount+1
+	idleTime := computeIdleTime(selectAllowedCores(cores), includesNice)
+	return idleTime, idleTime > 0
+}
+
+func computeIdleTime(cores []cpu.TimesStat, includesNice bool) time.Duration {
+	var seconds float64
+	for _, core := range cores {
+		seconds += core.Idle + core.Iowait
+		if includesNice {
+			seconds += core.Nice
+		}
 	}
-	return time.Duration(seconds / max(coreCount, 1) * float64(time.Second)), seconds > 0
+	return time.Duration(seconds / float64(max(len(cores), 1)) * float64(time.Second))
 }
