@@ -53,3 +53,8 @@ func TestAbsentBlobStaysExpiredAfterAnEarlierNetworkTime(t *testing.T) {
 	require.False(t, hasExpired(c.AddReader(proof)))
 	require.True(t, hasExpired(reader))
 }
+
+func TestAttestationOfAnIgnoredBlobEndsNoRead(t *testing.T) {
+	c := static.New(t)
+	require.False(t, c.AddReader().Client.AttestToIgnoringRead(c.Sign(record.Record{Kind: record.KindBlob, Sequence: 1})))
+}

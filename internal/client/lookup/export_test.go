@@ -44,3 +44,11 @@ func (c *Client) CountOperations() int {
 func (c *Client) HasTimeQueries() bool {
 	return len(c.timeQueries.waiters)+len(c.timeQueries.running) > 0
 }
+
+// AttestToIgnoringRead gives blob to a running read that ignores it, as an aggregator would.
+func (c *Client) AttestToIgnoringRead(blob *record.Record) (hasEnded bool) {
+	r := c.newRead(blob.Key(), DefaultTimeout, nil)
+	r.held.Ignored = blob.Version()
+	r.AddAttestation(blob, nil)
+	return r.call.IsDone()
+}

@@ -20,7 +20,7 @@ func (r *read) AddAttestation(verified *record.Record, votes *quorum.Tally) {
 		r.adoptEra(votes.Config().Era)
 	}
 	r.held.Add(verified)
-	if !r.finishIfBlob() {
+	if !r.finishIfBlob() && votes != nil {
 		r.decide(votes, r.call.Stop)
 	}
 }

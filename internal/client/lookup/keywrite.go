@@ -142,10 +142,11 @@ func (w *keyWrite) sign(extraStep uint64) bool {
 func (w *keyWrite) signDraft(p *put, draft record.Record) (*record.Record, error) {
 	if lifetime := p.options.Lifetime; lifetime > 0 {
 		// The lifetime of a named record counts from the end of its prepare.
+		start := w.signedAt.time
 		if !draft.IsFinal() {
-			lifetime += min(w.client.writeLatency, maxExpiryError)
+			start = start.Add(min(w.client.writeLatency, maxExpiryError))
 		}
-		draft.ExpiresAt = computeExpiry(w.signedAt.time, lifetime)
+		draft.ExpiresAt = computeExpiry(start, lifetime)
 	}
 	return record.Sign(draft, w.client.network.ID, p.owner)
 }

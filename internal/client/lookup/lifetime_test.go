@@ -3,6 +3,7 @@ package lookup_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -185,4 +186,14 @@ func TestPutIsNotReportedAsSavedAfterItsLifetime(t *testing.T) {
 	writer.SetClockOffset(2 * valueLifetime)
 	awaitPuts(c, outcome)
 	require.ErrorIs(t, outcome.err, lookup.ErrOutcomeUnknown)
+}
+
+func TestLongestLifetimeDoesNotOverflow(t *testing.T) {
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
+	for range 2 {
+		outcome := runPut(c, writer, record.Record{Name: "presence"}, lookup.WriteOptions{Lifetime: math.MaxInt64})
+		require.NoError(t, outcome.err)
+		require.WithinDuration(t, c.WallTime().Add(math.MaxInt64), time.Unix(int64(outcome.attempts[0].ExpiresAt), 0), 2*time.Second)
+	}
 }

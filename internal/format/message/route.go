@@ -57,8 +57,10 @@ func (m *RouteRequest) BuildReply(proof *ring.Proof) *RouteReply {
 	known := make([]ring.Member, min(proof.Base.Size(), len(m.Fingerprints)/fingerprintSize))
 	for slot := range known {
 		member := proof.Base.Members[slot]
-		if m.computeFingerprint(member) == [fingerprintSize]byte(m.Fingerprints[slot*fingerprintSize:]) {
-			known[slot] = member
+		known[slot] = member
+		if m.computeFingerprint(member) != [fingerprintSize]byte(m.Fingerprints[slot*fingerprintSize:]) {
+			// Any other member puts this one into the delta.
+			known[slot].ID[0]++
 		}
 	}
 	return &RouteReply{Delta: wire.Encode(wire.Func(func(c *wire.Codec) { proof.CodeDelta(c, known) }))}

@@ -17,6 +17,7 @@ func FuzzRouteDelta(f *testing.F) {
 	var request RouteRequest
 	request.SetHeld(held, 7)
 	f.Add(request.BuildReply(&ring.Proof{Base: next, Steps: []ring.Step{{Config: held}}}).Delta)
+	f.Add(new(RouteRequest).BuildReply(&ring.Proof{Base: &ring.Config{Members: []ring.Member{{}}}}).Delta)
 	f.Fuzz(func(t *testing.T, delta []byte) {
 		proof, err := (&RouteReply{Delta: delta}).DecodeProof(held)
 		if err != nil {

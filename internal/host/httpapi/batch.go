@@ -12,8 +12,9 @@ import (
 
 const (
 	// maxBatchSize limits the addresses of one lookup request.
-	maxBatchSize     = 1000
-	maxBatchBodySize = 2 << 20
+	maxBatchSize = 1000
+	// maxAddressJSONSize, in bytes, allows an address whose characters are all escaped.
+	maxAddressJSONSize = 2100
 	// maxRunningAddresses limits the memory of all lookup requests, whose results wait for their clients.
 	maxRunningAddresses = 16 * maxBatchSize
 )
@@ -25,7 +26,7 @@ func (a *peerAPI) parseAddresses(r *http.Request, limit int) ([]pollen.Address, 
 	}
 	if r.Method != http.MethodPost {
 		request.Addresses = r.URL.Query()["address"]
-	} else if err := ReadJSON(r, maxBatchBodySize, &request); err != nil {
+	} else if err := ReadJSON(r, limit*maxAddressJSONSize, &request); err != nil {
 		return nil, err
 	}
 	if count := len(request.Addresses); count == 0 && !r.URL.Query().Has("id") || count > limit {

@@ -133,7 +133,7 @@ func (a *peerAPI) changeWatch(w http.ResponseWriter, r *http.Request) error {
 		Add    []string `json:"add"`
 		Remove []string `json:"remove"`
 	}
-	err := ReadJSON(r, maxBatchBodySize, &request)
+	err := ReadJSON(r, maxRunningAddresses*maxAddressJSONSize, &request)
 	if err != nil {
 		return err
 	}

@@ -34,3 +34,12 @@ func TestWatchWaitsForTheSlotsOfAnEndingWatch(t *testing.T) {
 	time.AfterFunc(200*time.Millisecond, cancel)
 	require.Equal(t, http.StatusOK, openWatch(t.Context()))
 }
+
+func TestWatchTakesItsLimitOfTheLongestAddresses(t *testing.T) {
+	slowtest.Skip(t)
+	a := newAPITest(t, pollentest.Options{PeerCount: 1})
+	// JSON needs six bytes for each control character.
+	body := encodeAddresses(t, slices.Repeat([]string{"self/" + strings.Repeat("\x01", 255)}, pollen.MaxWatches)...)
+	a.open(t, http.MethodPost, call{target: "/v1/watch?id=long", body: body}, http.StatusOK)
+	a.open(t, http.MethodPost, call{target: "/v1/watch/long", body: strings.Replace(body, "addresses", "remove", 1)}, http.StatusOK)
+}
