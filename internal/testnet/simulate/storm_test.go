@@ -13,11 +13,12 @@ import (
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
-// A seed decides whether the two groups replace 26 or 32 members, and so moves the ratio by a quarter.
+// A seed decides whether the two groups replace 26 or 32 members, and so moves the ratio by a quarter. The mean of
+// eight seeds has a standard error of about 0.15.
 func TestKnownBugStormMoreThanDoublesTheUpload(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
-	var ratios [3]float64
+	var ratios [8]float64
 	t.Run("seeds", func(t *testing.T) {
 		for index := range ratios {
 			t.Run(strconv.Itoa(index+1), func(t *testing.T) {
@@ -27,7 +28,11 @@ func TestKnownBugStormMoreThanDoublesTheUpload(t *testing.T) {
 		}
 	})
 	t.Log("upload ratios:", ratios)
-	knownbug.ExpectMiss(t, "mean upload ratio", (ratios[0]+ratios[1]+ratios[2])/3, 2, 3.5)
+	var sum float64
+	for _, ratio := range ratios {
+		sum += ratio
+	}
+	knownbug.ExpectMiss(t, "mean upload ratio", sum/float64(len(ratios)), 2, 3.5)
 }
 
 // measureUploadRatio returns the mean upload during the storm, divided by that of the minute before.
