@@ -104,6 +104,7 @@ func (c *Client) StartPublish(ctx context.Context, records ...*Record) *PendingW
 // StartPutSigned is [Client.StartPut] for a record that was signed elsewhere, with the result of
 // [Client.GetNextSequence]. Unlike Publish, it succeeds if a concurrent put has a higher sequence. If a conditional
 // write has one, or with a precondition any write, it fails with ErrSuperseded: sign again with a new sequence.
+// Each sequence serves one record. With one that c has not returned within the last minute, it acts like Publish.
 func (c *Client) StartPutSigned(ctx context.Context, signed *Record, options ...WriteOption) *PendingWrite {
 	chosen, err := applyOptions(options, signed.Kind, true)
 	if err != nil {

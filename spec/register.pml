@@ -36,7 +36,7 @@
 #ifndef MAX_GUESS
 #define MAX_GUESS 2
 #endif
-/* The kinds of call, as a bit set. SIGNED is a put whose sequence comes from GetNextSequence. */
+/* The kinds of call, as a bit set. SIGNED is a put whose sequence comes from GetNextSequence. With any other, it is PUBLISH. */
 #define PUT 1
 #define CONDITIONAL 2
 #define PUBLISH 4
@@ -221,6 +221,9 @@ active [WRITERS] proctype writer() {
 		:: CALLS & CONDITIONAL -> call = CONDITIONAL; goto read
 		:: CALLS & PUBLISH -> call = PUBLISH
 		:: CALLS & SIGNED -> call = SIGNED; goto read
+#ifdef WEAK_TRUST_ANY_SEQUENCE
+		:: CALLS & SIGNED -> call = SIGNED; is_informed = true
+#endif
 		fi;
 		choose_any_version();
 #ifdef WEAK_FIRST_WRITE_WITHOUT_PROMISE

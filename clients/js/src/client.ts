@@ -494,7 +494,7 @@ export class PollenClient {
     const isReplaceable = !write.headers && draft.kind !== "revocation";
     const deadline = new Deadline(options);
     return this.#writeQueue.enqueue(`${header.owner}/${draft.name}`, deadline, {
-      send: () => this.#writer.saveNamed(write, deadline),
+      send: (replacesWrites) => this.#writer.saveNamed({ ...write, replacesWrites }, deadline),
       deriveReceipt: isReplaceable ? (sequence) => buildReceipt({ ...header, sequence }) : undefined,
     });
   }

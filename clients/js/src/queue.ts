@@ -2,11 +2,19 @@ import type { Deadline } from "./deadline.js";
 import { PollenError, hasCode, hasNoEffect } from "./error.js";
 import type { Receipt } from "./receipt.js";
 
-/** The limit of the peer. A sequence is over 4,096 above the previous one of its name, which leaves room for the receipts. */
+/** The limit of the peer. No write is saved with one of this many sequences below a multiple of SEQUENCE_UNIT. */
 const MAX_COALESCED_WRITES = 512;
+const SEQUENCE_UNIT = 1024n;
+
+/** Returns the sequence for a put that replaces waiting ones, so that no conditional write comes between their receipts and it. */
+export function alignSequence(nextSequence: bigint): bigint {
+  const offset = nextSequence % SEQUENCE_UNIT;
+  // Only the last sequence of an era has a higher offset.
+  return offset > 0n && offset < MAX_COALESCED_WRITES ? nextSequence - offset + SEQUENCE_UNIT : nextSequence;
+}
 
 export interface QueuedWrite {
-  send: () => Promise<Receipt>;
+  send: (replacesWrites: boolean) => Promise<Receipt>;
   /** Set for an unconditional put or deletion. Returns its receipt if a later one replaces it before it is sent. */
   deriveReceipt?: (sequence: bigint) => Receipt;
 }
@@ -55,7 +63,7 @@ async function sendLast(batch: Entry[]): Promise<Entry[]> {
   if (!last) return [];
   last.stopWaiting?.();
   try {
-    const receipt = await last.send();
+    const receipt = await last.send(batch.length > 0);
     batch.forEach((entry, index) => entry.resolve(entry.deriveReceipt!(receipt.sequence - BigInt(batch.length - index))));
     last.resolve(receipt);
   } catch (error) {

@@ -5,6 +5,7 @@ import type { Deadline } from "./deadline.js";
 import { PollenError, hasCode, hasNoEffect } from "./error.js";
 import type { OwnerKey } from "./key.js";
 import { encodeBlobPath, encodePath, encodeTime } from "./path.js";
+import { alignSequence } from "./queue.js";
 import { type ExpectedRecord, type Receipt, verifyReceipt } from "./receipt.js";
 import { REVOCATION_SEQUENCE, type SignedRecord, encodeRecord } from "./record.js";
 
@@ -25,6 +26,8 @@ export interface Write extends Pick<SignedRecord, "kind" | "name" | "value"> {
   expiry?: ApiRequest["query"];
   /** The result of encodePrecondition. */
   headers?: ApiRequest["headers"];
+  /** Says that the sequences below that of this write become the receipts of unsent ones. */
+  replacesWrites?: boolean;
 }
 
 /** Signs records, or has the peer sign them, and verifies the receipts. It does not order its calls. */
@@ -40,7 +43,7 @@ export class Writer {
   }
 
   /** Saves a value, a tombstone or a revocation. */
-  async saveNamed({ key, account, expiry, headers, ...draft }: Write, deadline: Deadline): Promise<Receipt> {
+  async saveNamed({ key, account, expiry, headers, replacesWrites, ...draft }: Write, deadline: Deadline): Promise<Receipt> {
     if (account !== undefined && (key || draft.kind === "revocation")) {
       throw new PollenError("invalid", "with the option account, the peer's key signs, and only values and tombstones");
     }
@@ -68,7 +71,8 @@ export class Writer {
     for (;;) {
       const startMs = performance.now();
       const next = await this.getNextSequence(key.owner, draft.name, deadline, lifetime);
-      const chosen = { sequence: BigInt(next.sequence), expiresAt: expiresAt ?? Number(next.expires_at) };
+      const sequence = replacesWrites ? alignSequence(BigInt(next.sequence)) : BigInt(next.sequence);
+      const chosen = { sequence, expiresAt: expiresAt ?? Number(next.expires_at) };
       try {
         return await this.saveSigned(key.sign(this.#networkId, { ...draft, ...chosen }), { query, headers }, deadline);
       } catch (error) {

@@ -746,6 +746,16 @@ test("sends only the last of the queued puts of a name", async (t) => {
   assert.deepEqual(sentSizes.splice(0), [1, unknownSize]);
 });
 
+test("gives replaced puts sequences that no conditional write can draw", async () => {
+  const key = new OwnerKey();
+  const [, ...receipts] = await Promise.all([1, 2, 3, 4].map((size) => writer.put("aligned", Buffer.alloc(size), { key })));
+  // A peer draws 1 to 511 above a multiple of 1,024 for conditional writes.
+  assert.deepEqual(
+    receipts.map(({ sequence }) => sequence % 1024n),
+    [1022n, 1023n, 0n],
+  );
+});
+
 test("asks the peer to refuse an expired record only for a lifetime", async (t) => {
   /** @type {string[]} */
   const queries = [];

@@ -142,7 +142,7 @@ func (b *batch) send() {
 }
 
 func (b *batch) newRound(needsTime bool, onDone func(roundResult)) *round {
-	terms := message.WriteTerms{AllowsNewer: b.job.options.AllowsNewer, NeedsTime: needsTime}
+	terms := message.WriteTerms{AllowsNewer: b.job.options.isFresh, NeedsTime: needsTime}
 	return &round{client: b.job.client, write: message.Write{WriteTerms: terms}, onDone: onDone}
 }
 
@@ -160,9 +160,9 @@ func (b *batch) handleFailure(rejected *record.Record, result roundResult) {
 	case errors.Is(result.err, errContested) && len(b.records) > 1:
 		j.replaceBatch(b, nil, b.records[index:index+1], slices.Concat(b.records[:index], b.records[index+1:]))
 	case errors.Is(result.err, errEarlierEra):
-		b.dropRecord(rejected, result.explainError(rejected, j.options.AllowsNewer, b.isPrepared))
+		b.dropRecord(rejected, result.explainError(rejected, j.options.isFresh, b.isPrepared))
 	default:
-		j.replaceBatch(b, result.explainError(rejected, j.options.AllowsNewer, b.isPrepared))
+		j.replaceBatch(b, result.explainError(rejected, j.options.isFresh, b.isPrepared))
 	}
 }
 

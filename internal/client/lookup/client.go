@@ -81,7 +81,9 @@ type Client struct {
 	puts map[keyspace.Key]*putQueue
 	// ownSequences holds the latest sequence that the client has chosen for each key.
 	ownSequences *lru.Cache[keyspace.Key, uint64]
-	losses       *lru.Cache[keyspace.Key, losses]
+	// issuedSequences holds the latest results of GetNextSequence.
+	issuedSequences *lru.Cache[sequenceID, issuedSequence]
+	losses          *lru.Cache[keyspace.Key, losses]
 	// storedControls holds the result of StoreControl for the version of each control record.
 	storedControls *lru.Cache[record.Version, bool]
 	// promiseSalt tells the fences of this client from those of another with an equal record. It is drawn at its first use.
@@ -102,6 +104,7 @@ func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routin
 		ownSequences: lru.New[keyspace.Key, uint64](maxOwnSequences), losses: lru.New[keyspace.Key, losses](maxContendedKeys), puts: map[keyspace.Key]*putQueue{},
 		latestReads: map[keyspace.Key]*read{}, storedControls: lru.New[record.Version, bool](maxStoredControls),
 	}
+	c.issuedSequences = lru.New[sequenceID, issuedSequence](maxIssuedSequences)
 	c.timeQueries.client = c
 	c.collector = collection.New(e, t, network.ID, router, c.windows)
 	c.watches = watch.NewSet(e, t, network.ID, router, watchReader{c})

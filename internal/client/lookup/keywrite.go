@@ -231,8 +231,7 @@ func (w *keyWrite) send() {
 		return
 	}
 	// Of two records that applications have given one sequence, only one may be saved, with a condition or without.
-	allowsNewer := w.last.owner != nil || options.AllowsNewer
-	terms := message.WriteTerms{AllowsNewer: allowsNewer, NeedsTime: options.RequiresLive && w.signed.ExpiresAt != 0}
+	terms := message.WriteTerms{AllowsNewer: w.last.owner != nil || options.isFresh, NeedsTime: options.RequiresLive && w.signed.ExpiresAt != 0}
 	if w.fence != nil {
 		terms.FenceProof = w.fence.write.Records[0].Signature
 	}
@@ -256,7 +255,7 @@ func (w *keyWrite) send() {
 			return
 		}
 		if result.err != nil {
-			w.queue.finishWrite(result.explainError(w.signed, allowsNewer, true))
+			w.queue.finishWrite(result.explainError(w.signed, w.last.owner != nil || options.AllowsNewer, true))
 			return
 		}
 		c.rememberSaved(w.signed)

@@ -44,11 +44,14 @@ var errWriteRevoked = fmt.Errorf("%w: %w", ErrSuperseded, ErrRevoked)
 // not, and every earlier result of this client. It stores nothing.
 func (c *Client) GetNextSequence(key keyspace.Key, timeout time.Duration, onDone func(uint64, error)) env.Cancel {
 	return c.readHighest(key, c.computeDeadline(timeout), func(highest *record.Record, err error) {
-		if err != nil {
-			onDone(0, err)
-		} else {
-			onDone(c.chooseSequence(key, getVersion(highest).Sequence, 0, false))
+		var sequence uint64
+		if err == nil {
+			sequence, err = c.chooseSequence(key, getVersion(highest).Sequence, 0, false)
 		}
+		if err == nil {
+			c.issuedSequences.Add(newSequenceID(key, sequence), issuedSequence{sequence: sequence, issuedAt: c.readClocks()})
+		}
+		onDone(sequence, err)
 	}).Stop
 }
 

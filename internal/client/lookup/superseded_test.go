@@ -31,19 +31,18 @@ func TestSignedPutFailsOnlyBesideARevocation(t *testing.T) {
 	c := static.New(t)
 	members := c.AddMembers(7)
 	writer := c.AddReader(c.StartGroup("*", 1, members))
-	putSigned := func(sequence uint64) error {
-		return static.Await(c, func(onDone func(error)) {
-			writer.Client.Write([]*record.Record{c.SignValue("profile", sequence)}, lookup.WriteOptions{AllowsNewer: true}, onDone)
-		})
+	var fresh []*record.Record
+	for range 4 {
+		fresh = append(fresh, signNext(c, writer, "profile"))
 	}
-	c.StoreRecord(c.SignValue("profile", 30), members)
-	require.NoError(t, putSigned(20))
+	c.StoreRecord(fresh[2], members)
+	require.NoError(t, writeWith(c, writer, signedPutOptions, fresh[0]))
 
 	// The nearest members have missed the revocation, and prove only an ordinary newer version.
 	c.StoreRecord(c.Sign(record.Record{Kind: record.KindRevocation, Name: "profile", Sequence: record.RevocationSequence}), members[2:])
 	members[0].Delay, members[1].Delay = time.Millisecond, time.Millisecond
-	for _, sequence := range []uint64{21, 40} {
-		err := putSigned(sequence)
+	for _, signed := range []*record.Record{fresh[1], fresh[3]} {
+		err := writeWith(c, writer, signedPutOptions, signed)
 		require.ErrorIs(t, err, lookup.ErrRevoked)
 		require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown)
 	}

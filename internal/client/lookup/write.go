@@ -20,8 +20,8 @@ type WriteOptions struct {
 	Timeout time.Duration
 	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
 	Lifetime time.Duration
-	// AllowsNewer says that GetNextSequence chose the sequences of a Write. A higher one is then that of a concurrent
-	// write, which replaces this one without an error unless it is conditional or a revocation.
+	// AllowsNewer lets a Write succeed below a higher sequence, unless that is of a conditional write or a revocation. It applies
+	// only to fresh results of GetNextSequence, above which every write is concurrent.
 	AllowsNewer bool
 	// RequiresLive says that the expiry stands for a lifetime. The write then fails instead of sending a record, or
 	// reporting it as saved, after its expiry. Lifetime implies it.
@@ -43,6 +43,9 @@ type WriteOptions struct {
 	// OnAttempt, if set, runs once before each signed record leaves the client: to the members, or to the caller of a Put
 	// that a later one has replaced.
 	OnAttempt func(*record.Record)
+
+	// isFresh says that AllowsNewer applies.
+	isFresh bool
 }
 
 func (o *WriteOptions) checkCancelled() error {
@@ -80,6 +83,9 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 	newest, err := c.selectNewest(records)
 	if options.Condition != nil && len(records) != 1 {
 		err = fmt.Errorf("%w: a conditional write has %d records, expected 1", record.ErrInvalid, len(records))
+	}
+	if err == nil {
+		options.isFresh, err = c.claimSequences(newest, options.AllowsNewer)
 	}
 	if err != nil || len(newest) == 0 {
 		return c.env.After(0, func() { onDone(err) })

@@ -186,7 +186,7 @@ func (a *apiTest) testSignedRecords(t *testing.T) {
 	next := a.expect(t, 200, call{operation: "getNextSequence", target: "/v1/next-sequence/" + address + "?expires_in=90&ballot=true"})
 	require.Regexp(t, `^{"sequence":"\d{15}","expires_at":"\d{10}"}`, next.body)
 
-	a.expect(t, 200, call{"putSignedRecord", "/v1/records/" + address + "?if_newer=succeed", a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 3}), nil})
+	a.expect(t, 409, call{"putSignedRecord", "/v1/records/" + address + "?if_newer=succeed", a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 3}), nil})
 	require.NotContains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 4}))).body, "outcome_unknown")
 	require.NotContains(t, a.expect(t, 409, publish(a.signJSON(t, key, pollen.Record{Name: "signed", Sequence: 5}))).body, "outcome_unknown")
 	require.Contains(t, a.expect(t, 400, publish(strings.Replace(signed, `"5"`, `"6"`, 1))).body, "signature")

@@ -1,0 +1,82 @@
+package lookup_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/testnet/cluster/static"
+)
+
+var signedPutOptions = lookup.WriteOptions{AllowsNewer: true}
+
+func TestSignedPutSucceedsBelowAHigherWriteOnlyWithAFreshSequence(t *testing.T) {
+	c := static.New(t)
+	proof := c.StartGroup("*", 1, c.AddMembers(4))
+	writer, other := c.AddReader(proof), c.AddReader(proof)
+	for _, testCase := range []struct {
+		name     string
+		sign     func(name string) *record.Record
+		delay    time.Duration
+		expected error
+	}{
+		{"fresh", func(name string) *record.Record { return signNext(c, writer, name) }, 0, nil},
+		{"rounded up", func(name string) *record.Record { return c.SignValue(name, signNext(c, writer, name).Sequence|1023+1) }, 0, nil},
+		{"own counter", func(name string) *record.Record { return c.SignValue(name, 7) }, 0, lookup.ErrSuperseded},
+		{"plus 1", func(name string) *record.Record { return c.SignValue(name, signNext(c, writer, name).Sequence+1) }, 0, lookup.ErrSuperseded},
+		{"of another client", func(name string) *record.Record { return signNext(c, other, name) }, 0, lookup.ErrSuperseded},
+		{"old", func(name string) *record.Record { return signNext(c, writer, name) }, time.Hour, lookup.ErrSuperseded},
+	} {
+		signed := testCase.sign(testCase.name)
+		c.RunFor(time.Second + testCase.delay)
+		saved := c.Put(other, record.Record{Name: testCase.name})
+		err := writeWith(c, writer, signedPutOptions, signed)
+		require.ErrorIs(t, err, testCase.expected, testCase.name)
+		require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown, testCase.name)
+		c.RequireRecord(writer, saved)
+	}
+}
+
+func TestSignedPutsWithOneSequenceAreNeverBothSaved(t *testing.T) {
+	c := static.New(t)
+	writer := c.AddReader(c.StartGroup("*", 1, c.AddMembers(4)))
+	for index, options := range [][2]lookup.WriteOptions{{signedPutOptions, signedPutOptions}, {signedPutOptions, {}}, {{}, signedPutOptions}} {
+		for _, isIssued := range []bool{true, false} {
+			for valueIndex := range byte(8) {
+				name, sequence := fmt.Sprint(index, isIssued, valueIndex), uint64(7)
+				if isIssued {
+					sequence = signNext(c, writer, name).Sequence
+				}
+				savedCount := 0
+				for callIndex := range byte(2) {
+					signed := c.Sign(record.Record{Name: name, Sequence: sequence, Value: []byte{callIndex}})
+					writer.Client.Write([]*record.Record{signed}, options[callIndex], func(err error) {
+						if err == nil {
+							savedCount++
+						}
+					})
+				}
+				c.RunFor(lookup.DefaultTimeout)
+				require.Equal(t, 1, savedCount, name)
+			}
+		}
+	}
+}
+
+// A publication with the same sequence and a higher hash has stored its promise after the fence.
+func TestConditionalRecordWithoutAFreshSequenceFailsBelowAPromise(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	writer := c.AddReader(c.StartGroup("*", 1, members))
+	tied := []*record.Record{c.SignValue("pointer", 7), c.Sign(record.Record{Name: "pointer", Sequence: 7})}
+	slices.SortFunc(tied, compareVersions)
+	promise, err := tied[1].BuildPromise(c.Parameters.ID, record.RolePromise, 0)
+	require.NoError(t, err)
+	options := lookup.WriteOptions{AllowsNewer: true, Condition: acceptAnyVersion, OnAttempt: func(*record.Record) { c.StoreRecord(promise, members) }}
+	require.ErrorIs(t, writeWith(c, writer, options, tied[0]), lookup.ErrOutcomeUnknown)
+}

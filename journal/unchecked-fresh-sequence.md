@@ -1,0 +1,25 @@
+# A signed put with a stale sequence was reported as saved (T13, T31)
+
+**Found by** a model's review of the tests and assumptions. An application with its own counter, or a reused number, published with `if_newer=succeed` and got 200, although its record was below one that was saved long before.
+Two records with one number could both get 200. Two tests required the first.
+
+**Cause.** With that option, any higher version counted as a concurrent write. That is true only of a number that the next-sequence call has just returned, and nothing checked it.
+
+**Fix.** A client remembers the numbers that it has issued. One is fresh for a minute, and for the first record that uses it; a second record fails with `ErrSuperseded`.
+Any other number takes the strict path of `Publish`. `spec/register.pml` violates the order with `WEAK_TRUST_ANY_SEQUENCE`.
+
+**Rejected on paper.** The strict path for all signed records needs no state, but overlapping puts of two JavaScript clients would then end with unknown outcomes. A MAC in the number would work across peers, but the number has only about 12 free bits.
+
+**Cost.** Up to 32,768 remembered numbers. A program that takes its number from another peer, or signs for over a minute, gets 409 without effect if another write has come between, and signs again.
+
+## Ties between two fresh numbers
+
+The checkers' `mayTie` accepts that two overlapping writes of different clients draw one number, and are both saved. For two next-sequence calls on one base, the chance is 1 in 3,577 (computed).
+P9 forbids a tie of two *published* records, and the manual had used that word for both paths.
+
+No member can enforce P9 for a put: if a third, higher write arrives first, its registers keep no trace of the two. Failing below that write is the strict path, and overlapping puts must succeed.
+Nothing is lost either, since the hashes order the two, as they do two puts that a peer signs. So a signed put with a fresh number is a put, and P9 is about all other signed records.
+It now holds for those whatever option they carry, and so for every number that an application chooses. The checkers excuse no tie between such numbers, and are unchanged.
+
+**Tests.** `TestSignedPutSucceedsBelowAHigherWriteOnlyWithAFreshSequence`, `TestSignedPutsWithOneSequenceAreNeverBothSaved` and `TestConditionalRecordWithoutAFreshSequenceFailsBelowAPromise` failed before the fix.
+`TestSignedPutFailsOnlyBesideARevocation` now uses fresh numbers, and the HTTP test of signed records expects 409 for its stale one.
