@@ -96,7 +96,7 @@ func (w *inboxWrite) finishBatch(b *inboxBatch, result roundResult) {
 	switch {
 	case errors.Is(result.err, errEarlierEra):
 		w.stop()
-		w.onDone(fmt.Errorf("%w: range %s has begun a new era", record.ErrInvalid, result.config.Prefix))
+		w.onDone(AddOutcome(fmt.Errorf("%w: range %s has begun a new era", record.ErrInvalid, result.config.Prefix), w.isSent))
 	case result.err != nil:
 		w.stop()
 		w.onDone(AddOutcome(result.err, w.isSent))

@@ -174,8 +174,7 @@ func (w *keyWrite) prepare() {
 			w.isInformed, w.highestSequence = true, max(w.highestSequence, result.conflicting.Sequence)
 			w.prepare()
 		case errors.Is(result.err, errEarlierEra):
-			w.isInformed, w.highestSequence = false, uint64(result.config.Era)<<record.EraShift
-			w.prepare()
+			w.prepareInEra(result.config.Era)
 		case result.err != nil:
 			w.queue.finishWrite(result.err)
 		case w.adoptTime(result.time):
@@ -187,6 +186,12 @@ func (w *keyWrite) prepare() {
 	})
 	r.isRepeatable = !w.isInformed
 	w.startRound(r)
+}
+
+// prepareInEra starts an unconditional put again, above all versions of earlier eras.
+func (w *keyWrite) prepareInEra(era uint16) {
+	w.isInformed, w.highestSequence = false, uint64(era)<<record.EraShift
+	w.prepare()
 }
 
 func (w *keyWrite) newPrepare(role record.Role, terms message.WriteTerms, onDone func(roundResult)) *round {
@@ -252,6 +257,15 @@ func (w *keyWrite) send() {
 		if errors.Is(result.err, errMissing) {
 			w.isMissing = true
 			w.send()
+			return
+		}
+		// The replies to the prepare can be the first news of the era.
+		if errors.Is(result.err, errEarlierEra) && !w.isSent && w.last.owner != nil {
+			if w.fence != nil {
+				w.backOff()
+			} else {
+				w.prepareInEra(result.config.Era)
+			}
 			return
 		}
 		if result.err != nil {

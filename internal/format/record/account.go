@@ -131,9 +131,10 @@ func GetControlGeneration(sequence uint64) uint64 {
 	return sequence>>EraShift<<(EraShift-GenerationShift) | sequence&MaxRevision
 }
 
-// GetNextControlSequence returns the sequence of the control record that follows highest in a range of era.
+// GetNextControlSequence returns the sequence of the control record that follows highest in a range of era. The revision
+// continues across eras, because it gives the allowance of names.
 func GetNextControlSequence(highest uint64, era uint16) uint64 {
-	next := max(highest, uint64(era)<<EraShift) + 1
+	next := max(highest, uint64(era)<<EraShift|highest&MaxRevision) + 1
 	if next>>EraShift > 0 {
 		next |= keepsItemsBit
 	}

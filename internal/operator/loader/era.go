@@ -44,6 +44,11 @@ func (l *loader) hasRequestedEras(list *ring.ResetList, r plannedRange) bool {
 	return requested.GetEras().Min == r.era
 }
 
+// isDiscardUndone reports whether the list of resets has a discard that began minEra, and a later reset that has undone it.
+func (t *transfer) isDiscardUndone(minEra uint16) bool {
+	return minEra > t.era && minEra <= t.Network.Resets.GetLastDiscardEra(t.prefix)
+}
+
 // findRestoredEra returns the first valid era of r once its latest discard is undone: the one that r had when the newest
 // discarded record in the archive was written. So a repetition undoes no earlier discard. It finds none unless the
 // operator has asked for it, and the archive has the whole range and such a record.

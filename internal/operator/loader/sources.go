@@ -61,8 +61,12 @@ func (t *transfer) listRequiredRanges() (required []plannedRange) {
 	if !t.sources.RequiredPrefix.IsCoveredBy(covered) {
 		required = append(required, plannedRange{prefix: t.sources.RequiredPrefix})
 	}
+	archivedEra, isArchived := t.findArchivedEra(t.plannedRange)
 	for _, source := range t.sources.Groups {
-		if era := source.Config.GetMinEra(); era > t.era && !source.IsOutdated {
+		era := source.Config.GetMinEra()
+		// A group from before the undoing of its discard lacks the restored records, so it needs an archive that has them.
+		hasRestoredRecords := t.isDiscardUndone(era) && t.AcceptRollback && isArchived && archivedEra == t.era
+		if era > t.era && !source.IsOutdated && !hasRestoredRecords {
 			required = append(required, plannedRange{prefix: t.restrictToRange(source.Config.Prefix), era: era})
 		}
 	}

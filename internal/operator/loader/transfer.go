@@ -193,9 +193,12 @@ func (t *transfer) checkSupply(isLastAttempt bool) {
 	}
 }
 
-// startRollback leaves the range to the next round if the archive has it in a later era.
+// startRollback leaves the range to the next round if the archive has it in a later era. If the operator has undone that
+// discard, the records of the survivors stay valid.
 func (t *transfer) startRollback() {
-	if era, isArchived := t.findArchivedEra(t.plannedRange); isArchived && era > t.era && !t.supply.hasIntactGroup {
+	era, isArchived := t.findArchivedEra(t.plannedRange)
+	hasRestoredRecords := t.isDiscardUndone(era) && t.supply.level > levelNone
+	if isArchived && era > t.era && !t.supply.hasIntactGroup && !hasRestoredRecords {
 		t.finishWithNextRound(plannedRange{prefix: t.prefix, era: era})
 		return
 	}

@@ -30,8 +30,12 @@ func (v *Replica) checkDeviceRecord(r *record.Record, eras record.Eras) message.
 	}
 	// A store does not tell a new name from a rewritten one, so the allowances of all generations add up. A revoked device
 	// can have exceeded that sum, and so a generation with few names has space in any case.
-	totalAllowance := int(r.GetGeneration()&record.MaxRevision) * record.MaxAccountNames
-	if len(names) >= totalAllowance && len(currentNames) >= record.MaxAccountNames {
+	revision := r.GetGeneration() & record.MaxRevision
+	if control != nil {
+		// After a rollback, devices sign in revision 0.
+		revision = max(revision, control.Sequence&record.MaxRevision)
+	}
+	if len(names) >= int(revision)*record.MaxAccountNames && len(currentNames) >= record.MaxAccountNames {
 		return message.VoteFull
 	}
 	return message.VoteSaved
