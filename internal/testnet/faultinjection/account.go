@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"pollen.example/pollen/internal/client/account"
 	"pollen.example/pollen/internal/client/lookup"
@@ -20,6 +21,8 @@ type accountWorkload struct {
 	devices []*identity.Key
 	// adding holds the devices whose addition is running or has lost its client, and revoked those whose revocation is saved.
 	adding, revoked map[identity.ID]bool
+	// revoking holds the devices whose revocation has begun.
+	revoking []identity.ID
 	// saved holds the latest saved version of each name, and lastSent the latest record of a stolen device, or nil.
 	saved    map[string]record.Version
 	lastSent *record.Record
@@ -61,8 +64,17 @@ func (r *run) startAccountOperation() {
 }
 
 func (r *run) addDevice(c *client, _ keyspace.Key, onDone func(error)) {
+	r.applyAddition(c, r.generateDevice(), onDone)
+}
+
+// generateDevice returns a new device, which is not revoked before applyAddition has ended.
+func (r *run) generateDevice() *identity.Key {
 	added := identity.GenerateKey(r.random)
 	r.account.devices, r.account.adding[added.ID()] = append(r.account.devices, added), true
+	return added
+}
+
+func (r *run) applyAddition(c *client, added *identity.Key, onDone func(error)) {
 	change := account.Change{Root: r.owner, MayCreate: true, Added: []identity.ID{r.account.devices[0].ID(), added.ID()}}
 	r.getAccounts(c).Apply(change, func(_ []identity.ID, err error) {
 		delete(r.account.adding, added.ID())
@@ -78,6 +90,7 @@ func (r *run) revokeDevices(c *client, _ keyspace.Key, onDone func(error)) {
 			return
 		}
 		stolen := slices.DeleteFunc(devices, func(id identity.ID) bool { return id == r.account.devices[0].ID() || r.account.adding[id] })
+		r.account.revoking = append(r.account.revoking, stolen...)
 		r.getAccounts(c).Apply(account.Change{Root: r.owner, Revoked: stolen}, func(_ []identity.ID, err error) {
 			for _, id := range stolen {
 				r.account.revoked[id] = r.account.revoked[id] || err == nil
@@ -144,6 +157,9 @@ func (r *run) checkAccountRead() func(name string, result lookup.GetResult) {
 		switch {
 		case errors.Is(result.Err, lookup.ErrSignerRevoked):
 			r.countSuccess("signer_revoked", nil)
+			if !slices.ContainsFunc(r.account.revoking, func(id identity.ID) bool { return strings.Contains(result.Err.Error(), id.String()) }) {
+				r.reportKeyViolation(key, "false revocation: no call has revoked the signer of name %s: %v", name, result.Err)
+			}
 		case result.Err != nil:
 		case r.checkResult(key, result, startedAt).Compare(saved[name]) < 0:
 			r.reportKeyViolation(key, "stale read: name %s of the account is below sequence %d", name, saved[name].Sequence)

@@ -29,6 +29,8 @@ type inboxWorkload struct {
 	pending map[record.ItemID]bool
 	// acknowledging holds the entries whose acknowledgement has begun, and acknowledged those for which it is saved.
 	acknowledging, acknowledged map[record.ItemID]bool
+	// creations holds the calls of createInbox.
+	creations []*inboxCreation
 }
 
 func (r *run) getInboxKey() keyspace.Key { return record.DeriveInboxKey(r.owner.ID(), inboxName) }

@@ -41,6 +41,9 @@ var campaignMutations = []mutation{
 		"member_ignores_revocations", "internal/serving/replica/account.go",
 		[]string{"r.IsRevokedBy(control) || control != nil && r.GetGeneration() < control.DecodeAccountControl().MinGeneration", "false"}, "revoked device",
 	},
+	{"device_signs_under_an_unsaved_control", "internal/client/lookup/accountcontrol.go", []string{"if value.IsSaved {", "if true {"}, "false revocation"},
+	{"dropped_name_is_absent", "internal/serving/replica/listing.go", []string{"control.Version.IsRevocation() {", "false {"}, "during the deletion"},
+	{"creation_ignores_announcements", "internal/client/inbox/create.go", []string{"(isFirst || announced.IsRotation)", "isFirst && false"}, "replaced limits"},
 	{"rotation_carries_nothing", "internal/client/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
 		"listing_trusts_any_vote", "internal/client/lookup/listingfetch.go",

@@ -93,7 +93,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.result = Result{Seed: seed, TacticCounts: map[string]uint64{}, FaultCounts: map[string]uint64{}, OutcomeCounts: map[string]uint64{}}
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
 	r.keepsFullGroups = seed%20 < 10
-	r.hasRestore, r.hasNAT = seed%8 == 3, seed%3 == 1
+	r.hasRestore, r.hasNAT, r.hasOverlaps = seed%8 == 3, seed%3 == 1, seed%2 == 0
 	r.supervisorCount = 1
 	if r.hasProductSupervisor {
 		// Four supervisors divide the peers among them.
@@ -132,7 +132,10 @@ func (r *run) runPhases() {
 	stopWorkload()
 	r.repairAll()
 	r.checkService()
-	if findings := r.monitor.Findings(); r.hasRestore && findings.Violation+findings.BrokenAssumption+findings.OpenBug == "" && r.restoreRing() {
+	if r.hasOverlaps && r.monitor.Findings().IsEmpty() {
+		r.runOverlaps()
+	}
+	if r.hasRestore && r.monitor.Findings().IsEmpty() && r.restoreRing() {
 		r.result.OutcomeCounts["restored"]++
 		r.checkService()
 	}

@@ -197,7 +197,8 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 		r.recordListSize(&message.Assignment{List: list})
 		r.monitor.CheckFaultLimit(config)
 		isPartitioned := test.isSupervisorCutOff && test.isGroupCutOff
-		require.Equal(t, isPartitioned, strings.Contains(r.monitor.Findings().BrokenAssumption, "shrunk in a partition"), name)
+		require.Equal(t, isPartitioned, strings.Contains(r.monitor.Findings().PartitionShrink, "shrunk in a partition"), name)
+		require.Equal(t, test.hasLostPeers, r.monitor.Findings().BrokenAssumption != "", name)
 		require.Equal(t, !test.hasLostPeers && !isPartitioned, r.monitor.Findings().IsFailure(), name)
 	}
 }
@@ -205,4 +206,6 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 func TestManyOpenBugsFailACampaign(t *testing.T) {
 	require.NoError(t, (&Summary{SeedCount: 10000, OpenBugs: make([]uint64, 50)}).Check())
 	require.ErrorContains(t, (&Summary{SeedCount: 10000, OpenBugs: make([]uint64, 150)}).Check(), "150 of 10000 seeds ended in the open bug")
+	require.NoError(t, (&Summary{SeedCount: 10000, PartitionShrinks: make([]uint64, 50)}).Check())
+	require.ErrorContains(t, (&Summary{SeedCount: 10000, PartitionShrinks: make([]uint64, 60)}).Check(), "shrunk a group in 60 of 10000 seeds")
 }

@@ -131,7 +131,7 @@ func (w *writeCall) startAndAbandon(start func() env.Cancel) {
 	case 2:
 		w.options.OnAttempt = func(signed *record.Record) {
 			recordAttempt(signed)
-			w.holdRecord(signed.Version())
+			w.holdRecord(signed)
 			w.client.Host.After(0, abandon)
 		}
 	}
@@ -139,15 +139,12 @@ func (w *writeCall) startAndAbandon(start func() env.Cancel) {
 }
 
 // holdRecord drops the record of a failing write, or delays it until after a later write. Only its promise can order them.
-func (w *writeCall) holdRecord(version record.Version) {
+func (w *writeCall) holdRecord(sent *record.Record) {
 	if w.haveFaultsEnded {
 		return
 	}
 	delay := pickRandom(w.random, 0, heartbeat)
-	w.addFilterFor(heartbeat, &filter{receivers: allEndpoints, delay: delay, matches: func(m message.Message) bool {
-		write, isWrite := m.(*message.Write)
-		return isWrite && write.Records[0].Role == record.RoleRecord && write.Records[0].Version() == version
-	}})
+	w.addFilterFor(heartbeat, &filter{receivers: allEndpoints, delay: delay, matches: buildRecordMatcher(sent)})
 	if delay > 0 {
 		w.scheduleWrite(w.key, time.Millisecond)
 	}

@@ -132,14 +132,14 @@ func (m *Monitor) checkSurvivors(config *ring.Config, survivors ring.Slots) {
 	}
 }
 
-// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption or a violation.
+// CheckFaultLimit reports more faulty members than config tolerates, as a broken assumption, an open bug or a violation.
 func (m *Monitor) CheckFaultLimit(config *ring.Config) {
 	switch faultyCount := m.countFaulty(config); {
 	case faultyCount <= computeFaultLimit(config.Size()):
 	case m.areFaultsInjected(config):
 		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	case config.Size() < m.groupSize && m.areOtherPeersCutOff(config):
-		m.ReportBrokenAssumption(config.Prefix, "%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+		m.reportPartitionShrink(config, faultyCount)
 	default:
 		m.ReportDefect("weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	}

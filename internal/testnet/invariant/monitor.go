@@ -9,6 +9,7 @@
 //   - no conditional write skips a saved write.
 //
 // Nothing excuses a forged record, a client that goes back to an older version, or a group that the product has weakened.
+// A group that a partition has shrunk is the one exception, and is reported as an open bug.
 // A range leaves the assumptions if a configuration has more faulty members than it
 // tolerates. A fault that takes its honest majority excuses only unavailability. A recovery excuses only wrong answers
 // and what follows from them, and only if at most f of the survivors that it has relied on are honest. A peer is faulty for the rest of the run once it has
@@ -40,12 +41,20 @@ type Findings struct {
 	BrokenAssumption, ExcusedViolation string
 	// OpenBug describes the first state of a known bug in a range whose assumptions held, or is empty.
 	OpenBug string
+	// PartitionShrink describes the first group that a partition has shrunk beyond its fault limit, or is empty. That is
+	// an open bug too, and the later violations in its range are ExcusedViolation.
+	PartitionShrink string
 	// ConfigCounts counts the configurations that became active, by origin.
 	ConfigCounts map[ring.Origin]int
 }
 
 // IsFailure reports whether an invariant broke while the assumptions held.
 func (f Findings) IsFailure() bool { return f.Violation != "" }
+
+// IsEmpty reports whether the run has kept every invariant and assumption, and has met no open bug.
+func (f Findings) IsEmpty() bool {
+	return f.Violation+f.BrokenAssumption+f.OpenBug+f.PartitionShrink == ""
+}
 
 // Monitor observes the peers of one run. It changes nothing in them.
 type Monitor struct {
@@ -123,7 +132,7 @@ func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
 
 // SetGroupLimits declares that the candidate lists give a group of groupSize at most colluderLimit colluders. A
 // configuration beyond its fault limit is then a violation, unless those colluders and the old disks explain it.
-// It is a broken assumption if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
+// It is Findings.PartitionShrink if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
 func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int, areOtherPeersCutOff func(*ring.Config) bool) {
 	m.groupSize, m.colluderLimit, m.areOtherPeersCutOff = groupSize, colluderLimit, areOtherPeersCutOff
 }
@@ -203,6 +212,16 @@ func (m *Monitor) recordUnavailability(finding *string, prefix keyspace.Prefix, 
 func (m *Monitor) ReportBrokenAssumption(prefix keyspace.Prefix, format string, arguments ...any) {
 	m.markLost(prefix)
 	m.excuseWrongAnswers(prefix, format, arguments...)
+}
+
+// reportPartitionShrink excuses the range of config like a broken assumption, but counts as an open bug.
+func (m *Monitor) reportPartitionShrink(config *ring.Config, faultyCount int) {
+	m.markLost(config.Prefix)
+	if !slices.Contains(m.excusedPrefixes, config.Prefix) {
+		m.excusedPrefixes = append(m.excusedPrefixes, config.Prefix)
+	}
+	description := m.describe("%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
+	m.findings.PartitionShrink = cmp.Or(m.findings.PartitionShrink, description)
 }
 
 // ReportLostMajority records that the range prefix need not serve again. Its answers must still be right.
