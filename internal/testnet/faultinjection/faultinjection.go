@@ -9,10 +9,12 @@
 //   - The faults are crashes, power cuts, pauses, clock steps, resizes, one-way and bridged partitions, outages and
 //     restores of one to four supervisors, and disks that are erased, old or restored file by file.
 //   - The operator resets any range, with the command killed at random steps, its state lost, or two at once. After
-//     the faults, it resets each range that has lost its majority or its orderer. It never discards records.
+//     the faults, it resets each range that has lost its majority or its orderer. It discards no records of a lost range.
 //   - Every second seed ends with overlapping calls: Gets of one key in one client, changes of an inbox's limits, or changes of an
 //     account with unsaved control records, and reads during its deletion.
-//   - One seed in eight ends with an export and a restore on new machines. The old members then return in isolation.
+//   - One seed in twenty ends with a rolling replacement of all honest peers, while no list is due.
+//   - One seed in eight ends with a discard or a rollback of a group whose members return during the command's wait.
+//   - Another seed in eight ends with an export and a restore on new machines. The old members then return in isolation.
 //
 // A seed that ends in an open bug is counted separately. The campaign also fails if the excused seeds and those with a
 // successor without a majority exceed 1% by more than six, or those with a group that shrinks in a partition 0.5% by more than three.

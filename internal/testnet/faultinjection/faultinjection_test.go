@@ -49,7 +49,7 @@ func TestRandomFaultsBreakNoInvariant(t *testing.T) {
 	for _, name := range []string{
 		"put_saved", "conditional_saved", "conditional_refused", "signed_put_saved", "publish_saved", "publish_refused",
 		"blob_forgotten", "devices_revoked", "device_put_saved", "signer_revoked", "write_cancelled", "write_unknown", "reset_complete", "reset_survivors", "reset_killed", "restored",
-		"reads_overlapped", "addition_interrupted", "account_deleted", "limits_changed", "limits_read",
+		"reads_overlapped", "addition_interrupted", "account_deleted", "limits_changed", "limits_read", "member_replaced", "members_returned",
 	} {
 		assert.Positive(t, summary.OutcomeCounts[name], "results that were %s", name)
 	}

@@ -28,9 +28,9 @@ func (r *run) runOverlaps() {
 	default:
 		stop = env.Repeat(r.control, heartbeat/4, r.overlapReads)
 	}
-	r.waitUntil(overlapDuration, func() bool { return false })
+	r.runFor(overlapDuration)
 	stop()
-	r.waitUntil(2*heartbeat, func() bool { return false })
+	r.runFor(2 * heartbeat)
 }
 
 // scheduleCall passes a random client to start after delay.

@@ -46,6 +46,8 @@ type parameters struct {
 	hasNAT bool
 	// hasOverlaps ends the run with overlapping reads, changes of an inbox's limits, or changes and deletions of accounts.
 	hasOverlaps bool
+	// hasReplacement ends the run with a rolling replacement of all honest peers, and hasDiscard with a mistaken discard.
+	hasReplacement, hasDiscard bool
 }
 
 func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -80,7 +82,9 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
-		"product supervisor %t, supervisors %d, growing %t, expiry %t, restore %t, full groups %t, NAT %t, overlaps %t, faults %v, tactics %v",
+		"product supervisor %t, supervisors %d, growing %t, expiry %t, restore %t, full groups %t, NAT %t, overlaps %t, replacement %t, discard %t, "+
+		"faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
-		p.hasProductSupervisor, p.supervisorCount, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, p.hasNAT, p.hasOverlaps, listFaultNames(p.faults), p.tactics)
+		p.hasProductSupervisor, p.supervisorCount, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, p.hasNAT, p.hasOverlaps,
+		p.hasReplacement, p.hasDiscard, listFaultNames(p.faults), p.tactics)
 }

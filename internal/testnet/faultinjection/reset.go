@@ -89,6 +89,9 @@ func (c *resetCommand) saveResets(list *ring.ResetList) error {
 func (c *resetCommand) handleProgress(progress loader.Progress) {
 	c.log("reset step", "step", progress.Step, "prefix", progress.Prefix)
 	c.fireTriggers(stepReset)
+	if progress.Step == loader.StepWait {
+		c.fireTriggers(stepResetWait)
+	}
 	// After the faults no link fails, so the operator follows that advice. The flag excuses no loss.
 	if c.haveFaultsEnded && strings.Contains(progress.Cause, loader.MembersFaultyFlag) {
 		c.request.MembersFaulty = true

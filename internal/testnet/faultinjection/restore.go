@@ -25,7 +25,7 @@ func (r *run) restoreRing() bool {
 	backup := r.exportRing()
 	if backup == nil {
 		// For a moment after a reset, a route can still show a loading group.
-		r.waitUntil(2*heartbeat, func() bool { return false })
+		r.runFor(2 * heartbeat)
 		backup = r.exportRing()
 	}
 	if backup == nil {
@@ -40,10 +40,9 @@ func (r *run) restoreRing() bool {
 	r.partitions = []*partition{{r.isolated, ^r.isolated}, {^r.isolated, r.isolated}}
 	resume := r.interruptMachines(old)
 	for range r.groupSize + 1 {
-		r.machines = append(r.machines, &machine{index: len(r.machines), disk: store.NewMemoryDisk(r.control)})
-		r.start(r.machines[len(r.machines)-1])
+		r.addMachine()
 	}
-	r.waitUntil(registrationDelay, func() bool { return false })
+	r.runFor(registrationDelay)
 	r.startCommand(loader.Request{Prefixes: []keyspace.Prefix{{}}, Archive: backup, MembersGone: true, AcceptRollback: true})
 	unfinished := r.waitForCommands()
 	if len(unfinished) > 0 {
@@ -55,7 +54,7 @@ func (r *run) restoreRing() bool {
 		r.forgetResets()
 	}
 	stopWrites := env.Repeat(r.control, operationInterval, func() { r.write(writer, pickRandom(r.random, r.keys[1:keyCount]...), func(error) {}) })
-	r.waitUntil(isolatedWriteDuration, func() bool { return false })
+	r.runFor(isolatedWriteDuration)
 	stopWrites()
 	// The writes end with their client: the old groups may answer reads until they hear of the reset.
 	r.restartClient(clientCount-1, nil)

@@ -94,6 +94,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.hasProductSupervisor, r.hasExpiry = seed%5 == 0, seed%7 < 4
 	r.keepsFullGroups = seed%20 < 10
 	r.hasRestore, r.hasNAT, r.hasOverlaps = seed%8 == 3, seed%3 == 1, seed%2 == 0
+	r.hasReplacement, r.hasDiscard = seed%20 == 5, seed%8 == 7
 	r.supervisorCount = 1
 	if r.hasProductSupervisor {
 		// Four supervisors divide the peers among them.
@@ -127,15 +128,20 @@ func (r *run) runPhases() {
 	r.startNetwork()
 	stopWorkload := r.startWorkload()
 	stopFaults := env.Repeat(r.control, r.faultInterval, r.injectFault)
-	r.waitUntil(faultDuration, func() bool { return false })
+	r.runFor(faultDuration)
 	stopFaults()
 	stopWorkload()
 	r.repairAll()
 	r.checkService()
-	if r.hasOverlaps && r.monitor.Findings().IsEmpty() {
+	switch {
+	case !r.monitor.Findings().IsEmpty():
+	case r.hasOverlaps:
 		r.runOverlaps()
-	}
-	if r.hasRestore && r.monitor.Findings().IsEmpty() && r.restoreRing() {
+	case r.hasReplacement:
+		r.replaceAllPeers()
+	case r.hasDiscard:
+		r.discardAbsentGroup()
+	case r.hasRestore && r.restoreRing():
 		r.result.OutcomeCounts["restored"]++
 		r.checkService()
 	}
@@ -147,6 +153,9 @@ func (r *run) checkService() {
 	r.reportUnavailability("no convergence", unconverged)
 	r.reportUnavailability("audit incomplete", r.runAudit(unconverged))
 }
+
+// runFor runs the network and the monitor until duration passes or a violation occurs.
+func (r *run) runFor(duration time.Duration) { r.waitUntil(duration, func() bool { return false }) }
 
 // waitUntil runs the network and the monitor until isDone holds, timeout passes or a violation occurs.
 func (r *run) waitUntil(timeout time.Duration, isDone func() bool) {

@@ -26,6 +26,8 @@ const (
 	stepSaved
 	// stepReset is the start of any step of a reset.
 	stepReset
+	// stepResetWait is the start of the step in which a reset waits for missing members.
+	stepResetWait
 )
 
 // messageSteps are the steps that a filter can select.
