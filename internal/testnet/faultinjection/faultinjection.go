@@ -17,7 +17,7 @@
 //   - Another seed in eight ends with an export and a restore on new machines. The old members then return in isolation.
 //
 // A seed that ends in an open bug is counted separately. The campaign also fails if the excused seeds and those with a
-// successor without a majority exceed 1% by more than six, or those with a group that shrinks in a partition 0.5% by more than three.
+// successor without a majority exceed 1% by more than six, or those with a group that shrinks beyond its fault limit 1% by more than three.
 package faultinjection
 
 import (
@@ -49,8 +49,8 @@ type Summary struct {
 	// Failures are the runs that broke an invariant within the assumptions, and Excused those that
 	// did so only in ranges that had left them. OpenBugs are the other runs with Findings.OpenBug. All are sorted.
 	Failures, Excused, OpenBugs []uint64
-	// PartitionShrinks are the runs with Findings.PartitionShrink that have not failed, sorted. They are in no other list.
-	PartitionShrinks []uint64
+	// ShrunkGroups are the runs with Findings.ShrunkGroup that have not failed, sorted. They are in no other list.
+	ShrunkGroups []uint64
 	// OutsideCount is the number of runs that left the assumptions.
 	OutsideCount                             int
 	ReadCount, WriteCount                    int
@@ -83,7 +83,7 @@ func Run(ctx context.Context, options Options) *Summary {
 	slices.Sort(summary.Failures)
 	slices.Sort(summary.Excused)
 	slices.Sort(summary.OpenBugs)
-	slices.Sort(summary.PartitionShrinks)
+	slices.Sort(summary.ShrunkGroups)
 	return summary
 }
 
@@ -92,8 +92,8 @@ func (s *Summary) add(result Result) {
 	switch {
 	case result.IsFailure():
 		s.Failures = append(s.Failures, result.Seed)
-	case result.PartitionShrink != "":
-		s.PartitionShrinks = append(s.PartitionShrinks, result.Seed)
+	case result.ShrunkGroup != "":
+		s.ShrunkGroups = append(s.ShrunkGroups, result.Seed)
 	case result.OpenBug != "":
 		s.OpenBugs = append(s.OpenBugs, result.Seed)
 	case result.ExcusedViolation != "":
@@ -113,15 +113,15 @@ func (s *Summary) add(result Result) {
 }
 
 // Check returns an error if a seed has failed, or if more seeds than chance explains have ended in an open bug or
-// were excused. A defect can look like any of those. Each is under 1 in 200 seeds of a correct build.
+// were excused. A defect can look like any of those. Each is at most 1 in 200 seeds of a correct build.
 func (s *Summary) Check() error {
-	switch limit, shrinkLimit := 6+s.SeedCount/100, 3+s.SeedCount/200; {
+	switch limit, shrinkLimit := 6+s.SeedCount/100, 3+s.SeedCount/100; {
 	case len(s.Failures) > 0:
 		return fmt.Errorf("%d of %d seeds failed", len(s.Failures), s.SeedCount)
 	case len(s.OpenBugs)+len(s.Excused) > limit:
 		return fmt.Errorf("%d of %d seeds ended in the open bug and %d were excused, expected at most %d in all", len(s.OpenBugs), s.SeedCount, len(s.Excused), limit)
-	case len(s.PartitionShrinks) > shrinkLimit:
-		return fmt.Errorf("a partition has shrunk a group in %d of %d seeds, expected at most %d", len(s.PartitionShrinks), s.SeedCount, shrinkLimit)
+	case len(s.ShrunkGroups) > shrinkLimit:
+		return fmt.Errorf("a group has shrunk beyond its fault limit in %d of %d seeds, expected at most %d", len(s.ShrunkGroups), s.SeedCount, shrinkLimit)
 	}
 	return nil
 }
@@ -130,7 +130,7 @@ func (s *Summary) Check() error {
 func (s *Summary) Write(output io.Writer) {
 	fmt.Fprintf(output, "seeds: %d, failed: %d %v\n", s.SeedCount, len(s.Failures), s.Failures)
 	fmt.Fprintf(output, "open bugs, a successor without a majority: %d %v\n", len(s.OpenBugs), s.OpenBugs)
-	fmt.Fprintf(output, "open bugs, a group that shrinks in a partition: %d %v\n", len(s.PartitionShrinks), s.PartitionShrinks)
+	fmt.Fprintf(output, "open bugs, a group that shrinks beyond its fault limit: %d %v\n", len(s.ShrunkGroups), s.ShrunkGroups)
 	fmt.Fprintf(output, "outside the assumptions: %d, of which broke an invariant: %d %v\n", s.OutsideCount, len(s.Excused), s.Excused)
 	fmt.Fprintf(output, "reads: %d, saved writes: %d, longest convergence: %s\n", s.ReadCount, s.WriteCount, s.MaxConvergenceTime)
 	fmt.Fprintf(output, "member changes: %d, split halves: %d, merges: %d, recoveries: %d\n", s.ConfigCounts[ring.OriginChange],
@@ -157,7 +157,7 @@ func (r Result) Describe() string {
 	if r.ExcusedViolation != "" {
 		text += fmt.Sprintf("  excused %s\n", r.ExcusedViolation)
 	}
-	for _, openBug := range []string{r.OpenBug, r.PartitionShrink} {
+	for _, openBug := range []string{r.OpenBug, r.ShrunkGroup} {
 		if openBug != "" {
 			text += fmt.Sprintf("  open bug %s\n", openBug)
 		}

@@ -41,6 +41,7 @@ func (r *run) eraseIdentity(id identity.ID) {
 		}
 	}
 	r.erasedIDs[id] = true
+	r.monitor.MarkErased(id)
 }
 
 // reportUnavailability reports a liveness failure in each of the failed ranges.

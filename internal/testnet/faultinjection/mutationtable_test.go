@@ -44,6 +44,10 @@ var campaignMutations = []mutation{
 	{"device_signs_under_an_unsaved_control", "internal/client/lookup/accountcontrol.go", []string{"if value.IsSaved {", "if true {"}, "false revocation"},
 	{"dropped_name_is_absent", "internal/serving/replica/listing.go", []string{"control.Version.IsRevocation() {", "false {"}, "during the deletion"},
 	{"creation_ignores_announcements", "internal/client/inbox/create.go", []string{"(isFirst || announced.IsRotation)", "isFirst && false"}, "replaced limits"},
+	{
+		"long_list_is_not_renewed", "internal/control/coordinator/renewal.go",
+		[]string{"if g.sample == nil || s.hasFull", "if g.sample == nil || len(g.sample) >= 2*s.network.GroupSize || s.hasFull"}, "no replacement",
+	},
 	{"rotation_carries_nothing", "internal/client/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
 		"listing_trusts_any_vote", "internal/client/lookup/listingfetch.go",

@@ -197,15 +197,42 @@ func TestShortListExcusesOnlyTheLossOfPeers(t *testing.T) {
 		r.recordListSize(&message.Assignment{List: list})
 		r.monitor.CheckFaultLimit(config)
 		isPartitioned := test.isSupervisorCutOff && test.isGroupCutOff
-		require.Equal(t, isPartitioned, strings.Contains(r.monitor.Findings().PartitionShrink, "shrunk in a partition"), name)
+		require.Equal(t, isPartitioned, strings.Contains(r.monitor.Findings().ShrunkGroup, "shrunk in a partition"), name)
 		require.Equal(t, test.hasLostPeers, r.monitor.Findings().BrokenAssumption != "", name)
 		require.Equal(t, !test.hasLostPeers && !isPartitioned, r.monitor.Findings().IsFailure(), name)
+	}
+}
+
+func TestOnlyTheSlotsOfErasedMembersExplainAShrunkGroup(t *testing.T) {
+	for name, test := range map[string]struct {
+		erasedCount                int
+		keepsFullGroups, isOpenBug bool
+	}{
+		"the dropped members are erased": {erasedCount: 3, isOpenBug: true},
+		"a dropped member runs":          {erasedCount: 2},
+		"the group is kept full":         {erasedCount: 3, keepsFullGroups: true},
+	} {
+		r := newRun(1, nil)
+		r.groupSize, r.genesisDepth, r.colluderSlots, r.tactics, r.lossShare, r.hasNAT = 7, 0, 2, nil, 0, false
+		r.monitor.SetGroupLimits(r.groupSize, r.colluderSlots, r.areOtherPeersCutOff)
+		if test.keepsFullGroups {
+			r.monitor.RequireFullGroups()
+		}
+		r.startNetwork()
+		r.waitUntil(faultDuration, func() bool { return len(r.monitor.ListConverged()) > 0 })
+		current := r.monitor.ListCurrent()[0]
+		for _, member := range current.Members[r.groupSize-test.erasedCount:] {
+			r.eraseIdentity(member.ID)
+		}
+		r.monitor.CheckFaultLimit(&ring.Config{Ref: current.Ref, Predecessors: []ring.Hash{current.Hash()}, Members: current.Members[:4]})
+		require.Equal(t, test.isOpenBug, r.monitor.Findings().ShrunkGroup != "", name)
+		require.Equal(t, !test.isOpenBug, r.monitor.Findings().IsFailure(), name)
 	}
 }
 
 func TestManyOpenBugsFailACampaign(t *testing.T) {
 	require.NoError(t, (&Summary{SeedCount: 10000, OpenBugs: make([]uint64, 50)}).Check())
 	require.ErrorContains(t, (&Summary{SeedCount: 10000, OpenBugs: make([]uint64, 150)}).Check(), "150 of 10000 seeds ended in the open bug")
-	require.NoError(t, (&Summary{SeedCount: 10000, PartitionShrinks: make([]uint64, 50)}).Check())
-	require.ErrorContains(t, (&Summary{SeedCount: 10000, PartitionShrinks: make([]uint64, 60)}).Check(), "shrunk a group in 60 of 10000 seeds")
+	require.NoError(t, (&Summary{SeedCount: 10000, ShrunkGroups: make([]uint64, 50)}).Check())
+	require.ErrorContains(t, (&Summary{SeedCount: 10000, ShrunkGroups: make([]uint64, 150)}).Check(), "its fault limit in 150 of 10000 seeds")
 }

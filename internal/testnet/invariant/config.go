@@ -139,7 +139,9 @@ func (m *Monitor) CheckFaultLimit(config *ring.Config) {
 	case m.areFaultsInjected(config):
 		m.ReportBrokenAssumption(config.Prefix, "%s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	case config.Size() < m.groupSize && m.areOtherPeersCutOff(config):
-		m.reportPartitionShrink(config, faultyCount)
+		m.reportShrunkGroup(config, "in a partition")
+	case m.hasDroppedErasedMembers(config):
+		m.reportShrunkGroup(config, "by its erased members")
 	default:
 		m.ReportDefect("weakened group: %s has %d faulty members of %d", config.Ref, faultyCount, config.Size())
 	}

@@ -9,7 +9,7 @@
 //   - no conditional write skips a saved write.
 //
 // Nothing excuses a forged record, a client that goes back to an older version, or a group that the product has weakened.
-// A group that a partition has shrunk is the one exception, and is reported as an open bug.
+// The exception is an open bug: a group that is not kept full shrinks in a partition, or by its erased members.
 // A range leaves the assumptions if a configuration has more faulty members than it
 // tolerates. A fault that takes its honest majority excuses only unavailability. A recovery excuses only wrong answers
 // and what follows from them, and only if at most f of the survivors that it has relied on are honest. A peer is faulty for the rest of the run once it has
@@ -41,9 +41,9 @@ type Findings struct {
 	BrokenAssumption, ExcusedViolation string
 	// OpenBug describes the first state of a known bug in a range whose assumptions held, or is empty.
 	OpenBug string
-	// PartitionShrink describes the first group that a partition has shrunk beyond its fault limit, or is empty. That is
+	// ShrunkGroup describes the first group that has shrunk beyond its fault limit beside spare peers, or is empty. That is
 	// an open bug too, and the later violations in its range are ExcusedViolation.
-	PartitionShrink string
+	ShrunkGroup string
 	// ConfigCounts counts the configurations that became active, by origin.
 	ConfigCounts map[ring.Origin]int
 }
@@ -53,7 +53,7 @@ func (f Findings) IsFailure() bool { return f.Violation != "" }
 
 // IsEmpty reports whether the run has kept every invariant and assumption, and has met no open bug.
 func (f Findings) IsEmpty() bool {
-	return f.Violation+f.BrokenAssumption+f.OpenBug+f.PartitionShrink == ""
+	return f.Violation+f.BrokenAssumption+f.OpenBug+f.ShrunkGroup == ""
 }
 
 // Monitor observes the peers of one run. It changes nothing in them.
@@ -73,6 +73,7 @@ type Monitor struct {
 	peersByID map[identity.ID]*peer
 	colluders map[identity.ID]bool
 	oldDisks  map[identity.ID]bool
+	erased    map[identity.ID]bool
 
 	configs map[ring.Hash]*observedConfig
 	// observed lists the values of configs.
@@ -102,7 +103,7 @@ func NewMonitor(getTime func() time.Duration) *Monitor {
 		getTime: getTime, findings: Findings{ConfigCounts: map[ring.Origin]int{}},
 		peersByID: map[identity.ID]*peer{}, colluders: map[identity.ID]bool{}, oldDisks: map[identity.ID]bool{},
 		configs: map[ring.Hash]*observedConfig{}, successors: map[ring.Hash][]*observedConfig{},
-		histories: map[keyspace.Key]*keyHistory{}, shortListSizes: map[uint64]int{},
+		histories: map[keyspace.Key]*keyHistory{}, shortListSizes: map[uint64]int{}, erased: map[identity.ID]bool{},
 	}
 }
 
@@ -132,7 +133,7 @@ func (m *Monitor) IsColluder(id identity.ID) bool { return m.colluders[id] }
 
 // SetGroupLimits declares that the candidate lists give a group of groupSize at most colluderLimit colluders. A
 // configuration beyond its fault limit is then a violation, unless those colluders and the old disks explain it.
-// It is Findings.PartitionShrink if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
+// It is Findings.ShrunkGroup if the configuration is smaller than groupSize and satisfies areOtherPeersCutOff.
 func (m *Monitor) SetGroupLimits(groupSize, colluderLimit int, areOtherPeersCutOff func(*ring.Config) bool) {
 	m.groupSize, m.colluderLimit, m.areOtherPeersCutOff = groupSize, colluderLimit, areOtherPeersCutOff
 }
@@ -212,16 +213,6 @@ func (m *Monitor) recordUnavailability(finding *string, prefix keyspace.Prefix, 
 func (m *Monitor) ReportBrokenAssumption(prefix keyspace.Prefix, format string, arguments ...any) {
 	m.markLost(prefix)
 	m.excuseWrongAnswers(prefix, format, arguments...)
-}
-
-// reportPartitionShrink excuses the range of config like a broken assumption, but counts as an open bug.
-func (m *Monitor) reportPartitionShrink(config *ring.Config, faultyCount int) {
-	m.markLost(config.Prefix)
-	if !slices.Contains(m.excusedPrefixes, config.Prefix) {
-		m.excusedPrefixes = append(m.excusedPrefixes, config.Prefix)
-	}
-	description := m.describe("%s has shrunk in a partition, and has %d faulty members of %d", config.Ref, faultyCount, config.Size())
-	m.findings.PartitionShrink = cmp.Or(m.findings.PartitionShrink, description)
 }
 
 // ReportLostMajority records that the range prefix need not serve again. Its answers must still be right.
