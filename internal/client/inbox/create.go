@@ -30,7 +30,7 @@ type creation struct {
 // every call that has ended before, even with an error.
 func (c *Client) Create(owner *identity.Key, name string, limits record.InboxLimits, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 	o := &creation{ownerOperation: c.newOwnerOperation(owner, name, options), limits: limits}
-	o.onDone = o.withOutcome(onDone)
+	o.onDone, o.restartsTimeout = o.withOutcome(onDone), options.Timeout == 0
 	o.read()
 	return o.stop
 }
@@ -104,6 +104,10 @@ func (o *creation) handleWrite(saved *record.Record, err error) {
 	if err != nil && !errors.Is(err, record.ErrInvalid) {
 		o.onDone(err)
 		return
+	}
+	if o.restartsTimeout {
+		// A repetition is no progress.
+		o.restartsTimeout, o.deadline = saved != nil, o.Env.Now()+lookup.DefaultTimeout
 	}
 	o.saved = quorum.NewCandidate(saved).Version
 	o.read()

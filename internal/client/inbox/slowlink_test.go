@@ -71,3 +71,18 @@ func TestListingEndsOneTimeoutAfterItsLatestProgress(t *testing.T) {
 	require.NotEmpty(t, entries)
 	require.InDelta(t, lookup.DefaultTimeout, f.Now()-stopsAt, float64(2*time.Second))
 }
+
+func TestChangeOfLimitsCarriesABacklogBeyondTheDefaultTimeout(t *testing.T) {
+	slowtest.Skip(t)
+	const entryCount = 1000
+	f := startFixture(t, 7, record.InboxLimits{StrangerCapacity: entryCount})
+	f.storeEntries(f.members, f.signEntries(nil, 3, 0, entryCount))
+	f.owner.Env.(*static.Peer).Endpoint.SetUploadLimit(32_000)
+	limits, startedAt := record.InboxLimits{StrangerCapacity: 2 * entryCount}, f.Now()
+	require.NoError(t, f.create(limits))
+	require.Greater(t, f.Now()-startedAt, lookup.DefaultTimeout)
+	require.Equal(t, limits, f.readLimits())
+	entries, err := f.tryList(f.addClient())
+	require.NoError(t, err)
+	require.Len(t, entries, entryCount)
+}
