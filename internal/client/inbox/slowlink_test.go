@@ -76,8 +76,7 @@ func TestChangeOfLimitsCarriesABacklogBeyondTheDefaultTimeout(t *testing.T) {
 	slowtest.Skip(t)
 	const entryCount = 1000
 	f := startFixture(t, 7, record.InboxLimits{StrangerCapacity: entryCount})
-	f.storeEntries(f.members, f.signEntries(nil, 3, 0, entryCount))
-	f.owner.Env.(*static.Peer).Endpoint.SetUploadLimit(32_000)
+	f.storeEntries(f.members, f.signEntries(nil, 1, 0, entryCount))
 	limits, startedAt := record.InboxLimits{StrangerCapacity: 2 * entryCount}, f.Now()
 	require.NoError(t, f.create(limits))
 	require.Greater(t, f.Now()-startedAt, lookup.DefaultTimeout)
