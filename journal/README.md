@@ -233,3 +233,100 @@ Each entry says who found a bug, its cause, the fix with its cost, and the attem
 - [Writes are refused for minutes after the supervisor returns (K21)](writes-after-the-supervisor-returns.md)
 - [A quorum that returned after a reopening or a restore saved writes that were lost (U17)](writes-of-a-returning-quorum.md)
 - [An upper half yielded although it could not confirm that](yield-after-a-plan.md)
+
+## Bugs of 078f0318
+
+N, J and T are the IDs of the list of known bugs at that commit. Entries without one are later finds.
+
+- [N1: a discard of one range destroyed its neighbours](reset-widens-loss.md)
+- [The campaign found none of N1 to N17](overlaps-in-the-campaign.md)
+- [N2: an archive's era discarded running ranges](reset-era-from-archive.md)
+- [N3: a discard destroyed a group that had returned](reset-discards-returning-group.md)
+- [N4: a reset without flags revived a replaced group](reset-revives-replaced-group.md)
+- [N5: a rollback ignored slow survivors](reset-ignores-slow-survivors.md)
+- [A mistaken discard was final (the remedy for N6)](undoing-a-discard.md)
+- [N6: a partition passes for a loss](reset-partition-passes-for-loss.md)
+- [Inbox entries from after a restore vanished (N7, T1)](inbox-entries-after-a-rollback.md)
+- [N7 to N9, N6: five bugs in the new eras](regressions-of-eras.md)
+- [A device that was revoked after a restore still wrote (N8)](revocation-after-a-rollback.md)
+- [Running clients returned values that a restore had lost (N9)](lost-versions-in-running-clients.md)
+- [N10: a Get joined a read that already had its votes](get-joins-a-read-with-votes.md)
+- [N11: a read during `DeleteAccount` returned a replaced value](read-during-account-deletion.md)
+- [N12: a revoked device saved writes after overlapping changes](revoked-device-after-overlapping-changes.md)
+- [N13 and N14: devices signed under control records that were not saved](unsaved-control-records.md)
+- [N15: a restarted member acknowledged what only the page cache held](failed-fsync-then-restart.md)
+- [A group ran out of candidates beside spare peers (N16)](list-without-running-candidates.md)
+- [N17: a failed `CreateInbox` replaced the limits of a later one](order-of-inbox-limits.md)
+- [N18: an interrupted `CreateInbox` took effect without "outcome unknown"](interrupted-create-inbox.md)
+- [N19: a command reported a plain failure for a saved write](saved-change-without-output.md)
+- [N20: JavaScript calls read their input after they had returned](javascript-copies-its-input.md)
+- [N21: a watch stayed outdated for 72 s without "unavailable"](watch-trusted-a-lagging-member.md)
+- [N22: a lagging receiver of an inbox watch got an acknowledged entry](lagging-inbox-receiver.md)
+- [N23: the example messenger lost unread messages with a lost device](example-lost-unread-messages.md)
+- [One address took the majority of a group (N24)](one-address-takes-a-group.md)
+- [Dial orders isolated a home peer and stopped registrations (N25, N26)](dial-orders.md)
+- [One faulty gateway took all destinations of a client without UDP (N27)](gateway-captures-destinations.md)
+- [N28: one colluder lengthened its group's proof](lengthened-proofs.md)
+- [N29: three members padded every shared read](padded-round-replies.md)
+- [The silent identities of one address stopped all lists (N30)](silent-identities-stop-lists.md)
+- [A peer kept the weight of addresses that it had lost (N31)](weight-of-a-lost-address.md)
+- [A stranger set a peer's upload rate and timeouts (N32)](calls-back-to-strangers.md)
+- [N33, J10: an edit of an outdated network file reinstated a revoked key](edit-of-an-outdated-network-file.md)
+- [N34: a restore created a group below `min_group_size`](reset-below-minimum-size.md)
+- [Strangers withdrew addresses, filled gateways and named loopback ports (N35)](mappings-streams-and-addresses-of-strangers.md)
+- [Connections without a token took memory and delayed health checks (N36)](connections-without-a-token.md)
+- [A recovery exhausted its list, and then neither wrote nor ordered (N42)](recovery-exhausts-its-list.md)
+- [An unusable list blocked the next one for 3 minutes (N43)](unused-list-delays-the-next.md)
+- [A restarted supervisor signed no list for 12 hours in a ring with many slots for each peer (N44)](refill-of-a-deep-ring.md)
+- [N46: a merged group has no candidate list (open)](merged-group-without-a-list.md)
+- [N51: a plain reset sealed a range, and could not finish](reset-seals-and-fails.md)
+- [N55: `ReceiveEntries` never drained a backlog that outlasted its deadline](receive-never-acknowledged.md)
+- [N56: an inbox listing congested the downlink with its own repetitions](listing-flooded-its-downlink.md)
+- [N57: the download of a large value timed out while data arrived](download-timed-out.md)
+- [N59: `pollen inbox acknowledge` never finished a rotation](command-never-rotated.md)
+- [N60: calls on many records had a fixed deadline](timeouts-count-from-progress.md)
+- [N61: an account's allowance counted rewritten names, and was not renewed](account-allowance.md)
+- [Expired blobs read "unavailable" in a range that was once discarded (N62)](expired-blob-after-a-discard.md)
+- [N63: concurrent edits of the network file lost one](concurrent-network-edits.md)
+- [N64: files needed chmod, and arguments lost bytes](chmod-and-argument-bytes.md)
+- [N65: Ctrl-C stopped a spawned peer, and a write took a closed connection](javascript-signals-and-closed-connections.md)
+- [N67: a job at the lowest priority slowed copies tenfold](low-priority-jobs-slowed-copies.md)
+- [N68: four inputs at the edge of their range](four-edge-cases.md)
+- [J2: a rollback went on without survivors that it could not read](reset-unread-survivors.md)
+- [J5 and T18: lowering a capacity during appends made saved entries unlistable](lowered-inbox-capacity.md)
+- [A conditional write could come between the receipts of coalesced JavaScript puts (J7)](coalesced-receipts.md)
+- [J11: colluders' entries of a distant generation kept an inbox incomplete for good](entries-of-a-distant-generation.md)
+- [A flood from 25 addresses stopped a group's writes (J12)](flood-of-writes.md)
+- [Any client filled the snapshots, and a member had no budget (J16)](snapshots-and-member-budgets.md)
+- [J22: a command behind a firewall sealed a healthy range](reset-behind-firewall.md)
+- [Restored virtual machines (T3, T11, T22, J8): open](virtual-machine-generation.md)
+- [T3: why a bare majority cannot tolerate 21 colluders](why-43-of-64.md)
+- [Never shrinking a group loses ranges (T5, T12, T21; open)](never-shrinking-groups.md)
+- [T12, T21: the campaign counts a shrunk group as an open bug](campaign-counts-shrunk-groups.md)
+- [A signed put with a stale sequence was reported as saved (T13, T31)](unchecked-fresh-sequence.md)
+- [Wrong clocks of a majority erased live values at once (T16)](step-of-all-clocks.md)
+- [A paused put replaces a live value by an expired one (T17, J6): open](paused-put.md)
+- [T20, T21, T24: the campaign excused too much, and its seeds depended on the build](campaign-excuses-real-survivors.md)
+- [T27: the storm's upload test passed or failed by chance](storm-upload-test-by-chance.md)
+- [C4: `revoke` ignored the account of `put` and `delete`](revoke-with-an-account-setting.md)
+- [C5 and C6: "self" named different things in JavaScript's account calls](javascript-account-self.md)
+- [C7: a JavaScript batch gave up on addresses that it had not read](javascript-batch-gave-up.md)
+- [A conditional write of a revoked name reported a failed precondition](condition-on-a-revoked-name.md)
+- [A minority of fast clocks gave one lock to two clients (core find 3)](minority-grants-lock-twice.md)
+- [A minority of slightly wrong clocks set a put's lifetime (core find 2)](minority-sets-lifetime.md)
+- [A range has two era numbers](two-era-numbers.md)
+- [A replaced group that had missed a new supervisor key served for five minutes](reset-behind-a-new-key.md)
+- [A restore found no group for ranges whose members all ran](restore-misses-running-groups.md)
+- [A slow clock of the command dropped the survivors' records](reset-slow-clock.md)
+- [A survivor that returned just before the commit of a rollback was not read](survivor-returns-before-the-commit.md)
+- [After a move, CreateInbox timed out on an inbox with a backlog](create-inbox-with-a-backlog.md)
+- [An export from directories claimed more than it had](incomplete-export-of-directories.md)
+- [Concurrent deletions hid a blob](coalesced-deletions-hide-a-blob.md)
+- [Members with full disks passed for gone](reset-full-disks.md)
+- [Notifications amplified towards the relays that a subscriber names](notifications-amplify.md)
+- [One `CreateInbox` took effect twice](create-inbox-applied-twice.md)
+- [One address took all subscriptions of a member](subscriptions-of-one-address.md)
+- [The state of an old reset made a restore load nothing](reset-leftover-state.md)
+- [Two JavaScript calls mishandled a peer that stops](javascript-and-a-stopped-peer.md)
+- [What anybody can make a process do](unauthenticated-input.md)
+- [What listings and cached control records carry between calls](state-of-listings.md)
