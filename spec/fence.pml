@@ -7,7 +7,8 @@
  * granter's last reset. Grants may be lost or delayed for any time, and the colluder grants every request.
  *
  * The loader opens the range WAIT after the last supervisor has stored the reset. A supervisor can lose its store at
- * any time, and then grants nothing until it has relearned the list.
+ * any time. It then grants nothing until it has the list of another supervisor that grants, of the operator, or of an
+ * honest member that holds a lease although the supervisor has granted none for LEASE.
  *
  * With CHANGING_LIST, the operator adds and removes the second supervisor at any time. An added one starts with an
  * empty store. Members accept the grants of any that has ever been listed. The loader waits for those that the first
@@ -16,7 +17,7 @@
  * Assumed, and each dropped by a variant whose name starts with WITHOUT:
  *  - The members are gone: no request that is sent during the wait is granted by f + 1 members.
  *  - A paused member has a clock that goes on.
- *  - A supervisor that relearns is reached by a process, or has a network file, with every reset that was published.
+ *  - The operator confirms only a list with every reset that was published, and no lost store passes for the current one.
  *  - A supervisor that the operator removes is stopped.
  *  - The first supervisor, or the operator's network file, lists an added one by the time that has relearned.
  *
@@ -49,6 +50,8 @@ byte waited;
 
 /* has_reset is what a supervisor holds now, and has_stored what it has told the loader. */
 bool has_reset[2], has_stored[2], is_relearning[2];
+/* silent_time is the time since a supervisor has last lost its store, up to LEASE, while one is relearning. */
+byte silent_time;
 
 /* These describe the second supervisor. is_awaited is what the loader believes. */
 bool is_listed = true, is_running = true, is_awaited = true;
@@ -112,8 +115,22 @@ end:	do
 	od
 }
 
-active [2] proctype run_supervisor() {
 #define self (_pid - HONEST_COUNT)
+#ifdef WEAK_UNCONFIRMED_RELEARNING
+/* The supervisor only waits. */
+#define confirms(member) (silent_time == LEASE)
+#elif defined(WEAK_EARLY_CONFIRMATION)
+#define confirms(member) (lease[member] > 0)
+#else
+#define confirms(member) (silent_time == LEASE && lease[member] > 0)
+#endif
+
+inline end_relearning(learns_reset) {
+	is_relearning[self] = false; silent_time = (is_relearning[1 - self] -> silent_time : 0);
+	has_reset[self] = has_reset[self] || (learns_reset)
+}
+
+active [2] proctype run_supervisor() {
 end:	do
 	:: d_step { self == 0 || is_running -> has_reset[self] = true; has_stored[self] = true;
 #if defined(CHANGING_LIST) && !defined(WITHOUT_NEWEST_LIST)
@@ -126,22 +143,26 @@ end:	do
 		is_running = false
 #endif
 	}
-	:: d_step { self == 1 && !is_listed -> is_listed = true; is_running = true; has_reset[1] = false;
+	:: d_step { self == 1 && !is_listed -> is_listed = true; is_running = true; has_reset[1] = false; silent_time = 0;
 #ifndef WEAK_ADDED_SUPERVISOR_GRANTS
 		is_relearning[1] = true
 #endif
 	}
 #endif
-	:: d_step { has_reset[self] = false;
+	:: d_step { has_reset[self] = false; silent_time = 0;
 #ifndef WEAK_NO_RELEARNING
 		is_relearning[self] = true
 #endif
 	}
-	:: d_step { is_relearning[self] -> is_relearning[self] = false;
-#ifndef WITHOUT_INFORMED_PROCESS
-		has_reset[self] = has_stored[0] || has_stored[1]
+#ifndef WITHOUT_NEWEST_FILE
+	:: d_step { is_relearning[self] -> end_relearning(has_stored[0] || has_stored[1]) }
+#else
+	:: d_step { is_relearning[self] -> end_relearning(false) }
 #endif
-	}
+	:: d_step { is_relearning[self] && silent_time == LEASE && !is_relearning[1 - self] && is_running -> end_relearning(has_reset[1 - self]) }
+	/* Members 1 and 2 are alike, and only member 0 is ever sealed. */
+	:: d_step { is_relearning[self] && confirms(0) -> end_relearning(is_sealed[0]) }
+	:: d_step { is_relearning[self] && confirms(1) -> end_relearning(false) }
 	od
 }
 
@@ -150,13 +171,15 @@ active proctype run_loader_and_clock() {
 end:	do
 	:: d_step { phase == publishing && is_published -> phase = waiting }
 	:: d_step { phase == waiting && waited >= WAIT -> phase = open }
-	:: d_step {
+	/* All supervisors must answer one round of calls, which is much shorter than a lease. */
+	:: d_step { phase != publishing || !has_stored[0] && !has_stored[1] ->
 #ifndef WITHOUT_RUNNING_CLOCKS
 		for (member : 0 .. HONEST_COUNT - 1) {
 			lease[member] = lease[member] - (lease[member] > 0);
 			request_lease[member] = request_lease[member] - (request_lease[member] > 0)
 		}
 #endif
+		silent_time = silent_time + ((is_relearning[0] || is_relearning[1]) && silent_time < LEASE);
 		member = 0; waited = waited + (phase == waiting && waited < WAIT)
 	}
 	:: assert(phase != open || acknowledgement_count < QUORUM)

@@ -15,9 +15,6 @@ import (
 	"pollen.example/pollen/internal/host/daemon"
 )
 
-// signedCopySuffix follows the name of the root key's file in that of the last network file that the key has signed.
-const signedCopySuffix = ".signed.toml"
-
 // open completes the paths of e and reads the network file, with the newer update and resets that the supervisor has received,
 // or that the root key has signed. Each machine has its own copy of the file, and signing an outdated one would bring revoked keys back.
 func (e *NetworkEditor) open() (_ *netfile.File, err error) {
@@ -64,23 +61,17 @@ func (e *NetworkEditor) save(file *netfile.File) error {
 func (e *NetworkEditor) write(file *netfile.File) error {
 	err := file.Write(e.NetworkFile)
 	if err == nil && file.Root != nil {
-		_ = file.Write(e.RootKeyFile + signedCopySuffix) // The key may be on a read-only medium, or come through a pipe.
+		file.WriteSignedCopy(e.RootKeyFile)
 	}
 	return err
 }
 
 // applySignedCopy updates network from the copy beside the root key, if that is newer.
 func (e *NetworkEditor) applySignedCopy(network *ring.Network) error {
-	file, err := netfile.Read(e.RootKeyFile + signedCopySuffix)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	signed, err := file.ParseNetwork()
-	if err == nil {
+	_, signed, err := netfile.ReadSignedCopy(e.RootKeyFile, network.ID)
+	if signed != nil {
 		network.ApplyUpdate(signed.Update)
+		_, _ = network.ApplyResets(signed.Resets) // Only a reset can end a conflict of two lists.
 	}
 	return err
 }

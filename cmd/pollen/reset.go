@@ -68,14 +68,23 @@ func (c *ringResetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := loader.Options{SaveResets: c.saveResets, Request: loader.Request{
+	options := loader.Options{Request: loader.Request{
 		Prefixes: c.Prefixes, MembersGone: c.MembersGone, AcceptRollback: c.AcceptRollback,
 		DiscardRecords: c.DiscardRecords, UndoDiscard: c.UndoDiscard, MembersFaulty: c.MembersFaulty, IsNewRing: c.NewRing,
 	}}
-	options.RootKey, err = loadRootKey(cmp.Or(c.RootKey, filepath.Join(directory, supervisor.RootKeyFileName)), network)
+	c.RootKey = cmp.Or(c.RootKey, filepath.Join(directory, supervisor.RootKeyFileName))
+	options.RootKey, err = loadRootKey(c.RootKey, network)
 	if err != nil {
 		return err
 	}
+	signedCopy, signed, err := netfile.ReadSignedCopy(c.RootKey, getParameters(network).ID)
+	if err != nil {
+		return err
+	}
+	if signed != nil {
+		options.SignedResets = signed.Resets
+	}
+	options.SaveResets = func(list *ring.ResetList) error { return c.saveResets(list, signedCopy) }
 	if c.Archive != nil {
 		file, err := os.Open(*c.Archive)
 		if err != nil {
@@ -151,7 +160,8 @@ func (c *ringResetCommand) verifyArchive(
 	return reader, workers.Wait()
 }
 
-func (c *ringResetCommand) saveResets(list *ring.ResetList) error {
+// saveResets puts list into the network file, and into signedCopy, which may be nil or have a later revision.
+func (c *ringResetCommand) saveResets(list *ring.ResetList, signedCopy *netfile.File) error {
 	lock, err := netfile.Lock(c.Network)
 	if err != nil {
 		return err
@@ -161,6 +171,9 @@ func (c *ringResetCommand) saveResets(list *ring.ResetList) error {
 	if err != nil {
 		return err
 	}
+	signedCopy = cmp.Or(signedCopy, file)
+	signedCopy.SetResets(list)
+	signedCopy.WriteSignedCopy(c.RootKey)
 	file.SetResets(list)
 	return file.Write(c.Network)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen"
+	"pollen.example/pollen/internal/format/netfile"
 	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/testnet/freeport"
 	"pollen.example/pollen/internal/testnet/slowtest"
@@ -174,11 +175,34 @@ func TestWholeNetworkIsRestoredFromAnArchiveAndTheKeys(t *testing.T) {
 	n.writeDuring(func() { time.Sleep(time.Second) })
 	n.run(0, "export", "backup")
 	n.killDaemons()
+	n.startDaemonsFromKeys()
+	n.restoreArchive()
+}
+
+func (n *processNetwork) startDaemonsFromKeys() {
 	key, err := os.ReadFile(filepath.Join(n.home, "old/supervisor/supervisor.key"))
-	require.NoError(t, err)
+	require.NoError(n.t, err)
 	n.writeFile("new/supervisor/supervisor.key", string(key))
 	n.startDaemons("new")
+}
+
+// The network file and the archive are from before a reset, and no process that knew it is left.
+func TestResetFromAnOutdatedNetworkFileKeepsTheEarlierResets(t *testing.T) {
+	slowtest.Skip(t)
+	n := startProcessNetwork(t)
+	n.run(0, "export", "backup")
+	outdated, err := os.ReadFile(filepath.Join(n.home, "network.toml"))
+	require.NoError(t, err)
+	n.run(0, buildResetArguments()...)
+	first, err := netfile.Read(filepath.Join(n.home, "network.toml"))
+	require.NoError(t, err)
+	n.killDaemons()
+	n.writeFile("network.toml", string(outdated))
+	n.startDaemonsFromKeys()
 	n.restoreArchive()
+	second, err := netfile.Read(filepath.Join(n.home, "network.toml"))
+	require.NoError(t, err)
+	require.Subset(t, second.Resets.List, first.Resets.List)
 }
 
 func (n *processNetwork) restoreArchive() {

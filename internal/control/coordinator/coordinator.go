@@ -122,6 +122,8 @@ type Supervisor struct {
 	ringLearnedAt time.Duration
 	// relearning is nil unless the supervisor lacks part of its history, and still waits for the peers.
 	relearning *relearning
+	// confirmation is nil unless the list of resets may be outdated.
+	confirmation *resetConfirmation
 	// hasResetWholeRing is set once a loader has published a reset of all keys, which replaces any that the store lacks.
 	hasResetWholeRing bool
 	// lastListNumber is the highest list number that this supervisor signed or saw in a proof.
@@ -206,6 +208,7 @@ func (s *Supervisor) Receive(from netip.AddrPort, datagram []byte) {
 func (s *Supervisor) checkGroups() {
 	s.checkGenesis()
 	s.checkRelearning()
+	s.checkConfirmation()
 	if env.TryStartInterval(s.env, &s.polledAt, s.network.Timing.Heartbeat/pollsPerHeartbeat) {
 		s.pollRemotes()
 	}

@@ -135,6 +135,7 @@ func (s *Supervisor) removeGenesisMark() {
 func (s *Supervisor) forbidGenesis() {
 	if s.genesis.isAllowed {
 		s.removeGenesisMark()
+		s.loadConfirmation(true)
 		s.startLearning(false)
 		s.store.Sync(func() {})
 		s.startRefill("the ring already exists")

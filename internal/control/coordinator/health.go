@@ -170,6 +170,6 @@ func (s *Supervisor) getDiagnosis(g *group) Diagnosis {
 	case s.env.Now()-g.health.probedAt > healthLifetimeHeartbeats*s.network.Timing.Heartbeat+3*probeTimeout:
 		return Diagnosis{HealthUnknown, "The latest probe is too old.", "Check the supervisor's load and connectivity."}
 	default:
-		return diagnoseEntry(g.health.entry, g.health.diagnosis)
+		return s.diagnoseUnconfirmed(diagnoseEntry(g.health.entry, g.health.diagnosis), g.prefix())
 	}
 }

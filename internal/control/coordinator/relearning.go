@@ -17,11 +17,11 @@ type relearning struct {
 	pauses    env.PauseDetector
 }
 
-// grantWriteLease refuses while the store may lack a reset. The registrations during the relearning bring it, because
-// each message carries its sender's number of resets. A store without a ring may have been left for a copy that has
-// one. No loader waits for a supervisor that was removed.
+// grantWriteLease refuses while the store may lack a reset. The registrations during the relearning bring it if any running
+// peer knows it, because each message carries its sender's number of resets. A store without a ring may have been left for
+// a copy that has one. No loader waits for a supervisor that was removed.
 func (s *Supervisor) grantWriteLease() message.WriteLeaseReply {
-	hasAllResets := s.relearning == nil && !s.genesis.isAllowed || s.hasResetWholeRing
+	hasAllResets := s.relearning == nil && s.confirmation == nil && !s.genesis.isAllowed || s.hasResetWholeRing
 	return message.WriteLeaseReply{IsGranted: hasAllResets && s.getIndex() >= 0, LastReset: s.network.Resets.GetLastNumber()}
 }
 
@@ -55,8 +55,11 @@ func (s *Supervisor) endRelearning() {
 
 // isReachedByInformedProcess reports whether a group has registered, or a supervisor answers that knows the resets.
 func (s *Supervisor) isReachedByInformedProcess() bool {
-	informed := s.listRemotes(func(r *remoteSupervisor) bool { return r.isUp() && r.status.GrantsLeases })
-	return len(informed) > 0 || s.registry.EntryCount() > 0 && slices.ContainsFunc(s.groups, s.hasRegisteredMembers)
+	return s.reachesInformedSupervisor() || s.registry.EntryCount() > 0 && slices.ContainsFunc(s.groups, s.hasRegisteredMembers)
+}
+
+func (s *Supervisor) reachesInformedSupervisor() bool {
+	return len(s.listRemotes(func(r *remoteSupervisor) bool { return r.isUp() && r.status.GrantsLeases })) > 0
 }
 
 // hasRegisteredMembers reports whether more than FaultLimit members of g are registered, or the share of those that

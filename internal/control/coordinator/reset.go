@@ -71,6 +71,7 @@ func (s *Supervisor) handleResetRequest(request *rpc.Request, m *message.ResetRe
 	case !s.network.Resets.IsLoader(request.From, m.Prefix):
 		request.Reply(&message.ResetReply{Refusal: fmt.Sprintf("the sender is not the loader of the latest reset of %s", m.Prefix)})
 	case m.Step == message.ResetListSealed:
+		s.confirmResets()
 		s.hasResetWholeRing = s.hasResetWholeRing || s.network.Resets.FindLatest(m.Prefix).Covers(keyspace.Prefix{})
 		finish(s.listSealed(m.Prefix), nil)
 	case m.Step == message.ResetSample && len(started) > 0:

@@ -13,6 +13,7 @@ import (
 const (
 	genesisStateName     = "supervisor/allow-genesis"
 	relearningStateName  = "supervisor/relearning"
+	unconfirmedStateName = "supervisor/unconfirmed-resets"
 	listNumberStateName  = "supervisor/list-number"
 	groupStatePrefix     = "supervisor/group/"
 	orderStatePrefix     = "supervisor/order/"
@@ -96,11 +97,12 @@ func (s *Supervisor) startLearning(hasHistory bool) {
 }
 
 func (s *Supervisor) restore() error {
+	names := s.store.StateNames(groupStatePrefix)
+	isNewStore := s.store.IsRestored() || len(names) == 0 && s.store.State(storeIDStateName) == nil
 	if err := s.loadStoreID(); err != nil {
 		return err
 	}
 	s.store.DeleteStates(obsoleteStatePrefixes...)
-	names := s.store.StateNames(groupStatePrefix)
 	s.genesis.isAllowed = s.store.State(genesisStateName) != nil
 	if s.genesis.isAllowed {
 		// Configurations beside the mark come from an interrupted genesis and were never sent.
@@ -120,6 +122,7 @@ func (s *Supervisor) restore() error {
 	} else {
 		s.store.SetState(leaseHeaderStateName, nil)
 	}
+	s.loadConfirmation(isNewStore)
 	s.startLearning(isOriginal && s.store.State(relearningStateName) == nil)
 	// The new store ID and the state of the relearning now stand for a restore.
 	s.store.MarkOriginal()

@@ -7,61 +7,62 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
-// Each of the next tests breaks one assumption of spec/fence.pml, and shows that the guarantee ends there.
+// Each of the next tests breaks one assumption of spec/fence.pml.
 
-func TestResetAssumesThatTheMembersAreNotConnectedToEachOther(t *testing.T) {
+func TestKnownBugReplacedGroupThatIsCutOffAsAWholeSavesWrites(t *testing.T) {
 	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
-	n.resetWithout(0, func(n *testNetwork, peers []*testPeer) func() {
+	newPeers := n.resetWithout(0, func(n *testNetwork, peers []*testPeer) func() {
 		isInside := cluster.CollectAddresses(peers)
 		isInside[n.MakeAddress(1)] = true
 		n.DropPackets(func(from, to netip.AddrPort) bool { return isInside[from] != isInside[to] })
 		return func() {}
 	})
-	n.requireWriteOfAReplacedQuorum()
+	n.expectWriteOfAReplacedQuorum(newPeers)
 }
 
-func TestResetAssumesThatAPausedMemberHasARunningClock(t *testing.T) {
+func TestKnownBugReplacedGroupThatWasFrozenWithItsClocksSavesWrites(t *testing.T) {
 	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
-	n.resetWithout(0, func(_ *testNetwork, peers []*testPeer) func() {
+	newPeers := n.resetWithout(0, func(_ *testNetwork, peers []*testPeer) func() {
 		return stopHosts(peers, (*virtual.Host).SuspendAllClocks)
 	})
-	n.requireWriteOfAReplacedQuorum()
-}
-
-// The network file is outdated, and the peers that know the reset stay down for longer than the supervisor waits.
-func TestResetAssumesThatANewSupervisorStoreCanRelearnIt(t *testing.T) {
-	slowtest.Skip(t)
-	n := startResettableGroup(t, 7, cluster.DisableRotation)
-	n.resetWithout(0, interruptions["restart"])
-	n.RestoreSupervisor(store.Snapshot{})
-	n.RunFor(2 * n.Parameters.Timing.Lease)
-	n.requireWriteOfAReplacedQuorum()
+	n.expectWriteOfAReplacedQuorum(newPeers)
 }
 
 // A disk image, or a directory that the supervisor has left for a copy, passes for the current store.
-func TestResetAssumesThatAnOutdatedSupervisorStoreHasTheNewestNetworkFile(t *testing.T) {
+func TestKnownBugSupervisorFromADiskImageLetsAReplacedGroupSaveWrites(t *testing.T) {
 	slowtest.Skip(t)
 	n := startResettableGroup(t, 7, cluster.DisableRotation)
 	original := n.SupervisorDisk.Snapshot()
-	n.resetWithout(0, interruptions["restart"])
+	newPeers := n.resetWithout(0, interruptions["restart"])
 	n.SupervisorDisk.Crash()
 	n.SupervisorDisk.Restore(original)
 	n.RestartSupervisor()
-	n.requireWriteOfAReplacedQuorum()
+	n.expectWriteOfAReplacedQuorum(newPeers)
 }
 
-func (n *testNetwork) requireWriteOfAReplacedQuorum() {
+// expectWriteOfAReplacedQuorum has the bound that the old group gives way once it reaches newPeers.
+func (n *testNetwork) expectWriteOfAReplacedQuorum(newPeers []*testPeer) {
 	n.RunFor(time.Minute)
-	require.NoError(n.T, n.Put(cluster.BuildName(0)), "the fence holds without this assumption: update the guarantees")
+	err := n.Put(cluster.BuildName(0))
+	knownbug.ExpectFailure(n.T, "the old group has saved a write", func(t require.TestingT) {
+		require.Error(t, err, "the old group has saved a write")
+	}, func() {
+		n.EndPartition()
+		n.RestartSupervisor()
+		n.RestartPeers(newPeers)
+		n.RunFor(n.Parameters.Timing.Lease)
+		require.NotZero(n.T, n.WaitUntilHealthy(time.Minute)[0].Era)
+		n.writeWhenWritable(time.Minute)
+		n.RequireAllSaved()
+	})
 }
 
 // Members behind NAT are isolated like this while their few relays are down.

@@ -309,15 +309,20 @@ func checkSupervisorFromItsKey(t *testing.T, start string) {
 	for deadline := n.Now() + n.Parameters.Timing.Lease/3; n.Now() < deadline; {
 		n.requireNoWrite()
 	}
-	n.RestartPeers(newPeers)
-	n.writeWhenWritable(5 * time.Minute)
-	timeout := time.Minute
-	if start == "unreachable at first" {
-		// The old members learn of the reset at their next query, whose interval has reached its maximum.
-		timeout = n.Parameters.Timing.Lease / 3
-	}
-	require.NotZero(t, n.WaitUntilHealthy(timeout)[0].Era)
+	n.confirmAfterReturn(newPeers)
+	require.NotZero(t, n.WaitUntilHealthy(time.Minute)[0].Era)
 	n.RequireAllSaved()
+}
+
+// confirmAfterReturn starts the peers that know the reset. A further one could have replaced them too, so the operator
+// follows the advice of the status.
+func (n *testNetwork) confirmAfterReturn(newPeers []*testPeer) {
+	n.RestartPeers(newPeers)
+	n.RunFor(n.Parameters.Timing.Lease)
+	require.Contains(n.T, n.Supervisor.Status().Groups[0].NextStep, "pollen ring reset '*'")
+	n.requireNoWrite()
+	n.Reset(newPeers[0].Parameters.Resets, keyspace.Prefix{}, 1)
+	n.writeWhenWritable(time.Minute)
 }
 
 func TestSupervisorFromItsKeyAndTheNewestFileLetsNoReplacedQuorumWrite(t *testing.T) {
@@ -328,6 +333,46 @@ func TestSupervisorFromItsKeyAndTheNewestFileLetsNoReplacedQuorumWrite(t *testin
 	n.RestoreSupervisor(store.Snapshot{})
 	n.RunFor(2 * n.Parameters.Timing.Lease)
 	n.requireNoWrite()
+}
+
+// The network file is outdated, and the peers that know the reset stay down for longer than the supervisor waits.
+func TestSupervisorFromAnOutdatedFileLetsNoReplacedQuorumWrite(t *testing.T) {
+	slowtest.Skip(t)
+	n := startResettableGroup(t, 7, cluster.DisableRotation)
+	newPeers := n.resetWithout(0, interruptions["restart"])
+	n.RestoreSupervisor(store.Snapshot{})
+	for range 2 {
+		n.RunFor(2 * n.Parameters.Timing.Lease)
+		n.requireNoWrite()
+		n.RestartSupervisor()
+	}
+	n.confirmAfterReturn(newPeers)
+}
+
+// After the confirmation, all members restart together, and so need the supervisor's leases.
+func TestRunningGroupOrAResetOfOneRangeConfirmsARestoredSupervisor(t *testing.T) {
+	slowtest.Skip(t)
+	for name, isRunning := range map[string]bool{"running group": true, "reset": false} {
+		t.Run(name, func(t *testing.T) {
+			n := &testNetwork{cluster.Start(t, cluster.Options{
+				PeerCount: 7, GroupSize: 7, Depth: 1, RootKey: cluster.RootKey.ID(),
+				AdjustTiming: []func(*ring.Timing){cluster.DisableResizes, cluster.DisableRotation},
+			})}
+			n.RestoreSupervisor(store.Snapshot{})
+			if !isRunning {
+				interruptions["restart"](n, n.Peers)()
+			}
+			n.RunFor(n.Parameters.Timing.Lease)
+			if !isRunning {
+				n.requireNoWrite()
+				n.Reset(nil, keyspace.Prefix{Length: 1}, 0)
+				n.RunFor(time.Minute)
+			}
+			n.RestartSupervisor()
+			interruptions["restart"](n, n.Peers)()
+			n.writeWhenWritable(time.Minute)
+		})
+	}
 }
 
 func TestResetOfAllKeysNeedsNoRelearning(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -78,23 +79,36 @@ func TestSupervisorRestoredFromBeforeGenesisWaitsForMembersThatAreOff(t *testing
 	n.RequireAllSaved()
 }
 
-// A copy of the directory has created the ring, which takes a reset. The original has never run, so it equals the directory
-// of a new network, and only the network file shows that it is none.
-func TestOriginalOfACopyCreatesASecondRingOnlyFromAnOutdatedNetworkFile(t *testing.T) {
-	for name, hasNewestFile := range map[string]bool{"newest file": true, "outdated file": false} {
-		t.Run(name, func(t *testing.T) {
-			n := cluster.Start(t, cluster.Options{PeerCount: 4, GroupSize: 4, RootKey: cluster.RootKey.ID()})
-			resets := n.Reset(nil, keyspace.Prefix{}, 0).Resets
-			cluster.CrashPeers(n.Peers)
-			if hasNewestFile {
-				n.Parameters.Resets = resets
-			}
-			original := &testNetwork{n}
-			n.SupervisorDisk = original.createSupervisorDirectory()
-			n.RestartSupervisor()
-			n.AddPeers(4)
-			require.Equal(t, !hasNewestFile, original.waitForGenesis(n.Peers[4:]))
-			require.Equal(t, hasNewestFile, len(n.Supervisor.Proofs()) == 0)
-		})
+// startOriginalOfACopy starts new peers and the supervisor's original directory, after a copy of it has created the ring,
+// which takes a reset. The original has never run, so only the network file shows that the network is not new.
+func startOriginalOfACopy(t *testing.T, hasNewestFile bool) *testNetwork {
+	n := &testNetwork{cluster.Start(t, cluster.Options{PeerCount: 4, GroupSize: 4, RootKey: cluster.RootKey.ID()})}
+	resets := n.Reset(nil, keyspace.Prefix{}, 0).Resets
+	n.RunFor(time.Minute)
+	cluster.CrashPeers(n.Peers)
+	if hasNewestFile {
+		n.Parameters.Resets = resets
 	}
+	n.SupervisorDisk = n.createSupervisorDirectory()
+	n.RestartSupervisor()
+	n.AddPeers(4)
+	return n
+}
+
+func TestOriginalOfACopyCreatesNoSecondRingFromTheNewestNetworkFile(t *testing.T) {
+	n := startOriginalOfACopy(t, true)
+	require.False(t, n.waitForGenesis(n.Peers[4:]))
+	require.Empty(t, n.Supervisor.Proofs())
+}
+
+func TestKnownBugOriginalOfACopyCreatesASecondRingFromAnOutdatedNetworkFile(t *testing.T) {
+	n := startOriginalOfACopy(t, false)
+	hasSecondRing := n.waitForGenesis(n.Peers[4:])
+	knownbug.ExpectFailure(t, "a second ring exists", func(t require.TestingT) {
+		require.False(t, hasSecondRing, "a second ring exists")
+	}, func() {
+		n.RestartPeers(n.Peers[:4])
+		n.RunFor(n.Parameters.Timing.Lease)
+		require.NotZero(t, n.WaitUntilHealthy(time.Minute)[0].ResetNumber())
+	})
 }

@@ -75,6 +75,8 @@ type Options struct {
 	Node               *node.Node
 	LoaderKey, RootKey *identity.Key
 	Workspace          Workspace
+	// SignedResets, if set, is the verified list that RootKey has last signed. Network may lack some of it.
+	SignedResets *ring.ResetList
 	// SaveResets durably puts the list into the operator's network file.
 	SaveResets func(*ring.ResetList) error
 	// OnProgress runs before each step, and after each batch of records.

@@ -56,7 +56,7 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 			l.Network.Bootstrap,
 			l.Node.Router.SampleContacts(sampledPeerCount),
 		)
-		lists, remainingCount := []*ring.ResetList{l.plan.resets, conflictingList}, len(contacts)
+		lists, remainingCount := []*ring.ResetList{l.plan.resets, conflictingList, l.SignedResets}, len(contacts)
 		var supervisorErrs []error
 		for index, contact := range contacts {
 			l.fetchList(contact, func(list *ring.ResetList, err error) {
