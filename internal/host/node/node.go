@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 
@@ -14,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/group"
 	"pollen.example/pollen/internal/membership/netupdate"
@@ -181,6 +183,7 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 		Env: e, Transport: wrappedTransport, Mux: mux, Network: network, Key: options.Key, Store: n.store,
 		Router: n.Router, Contact: n.getContact, MayBePruned: pruner.MayBePruned, CheckSupervisor: n.FetchNetworkUpdate,
 		SkipsSupervisor: func(index int) bool { return n.enrollment.SkipsSupervisor(index) },
+		WriteRecord:     n.writeBackRecord,
 	})
 	if err != nil {
 		return err
@@ -203,6 +206,15 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	n.SetClientOnly(options.ClientOnly)
 	n.checkResetsAtStart()
 	return nil
+}
+
+// writeBackRecord implements group.Options.WriteRecord.
+func (n *Node) writeBackRecord(r *record.Record, onDone func(isSaved, isRefused bool)) {
+	n.Client.WriteBack(r, func(err error) {
+		// An inbox or an account can stay full for ever.
+		isRangeFull := errors.Is(err, lookup.ErrQuota) && !r.IsInInbox() && !r.IsSignedByDevice()
+		onDone(err == nil, err != nil && !errors.Is(err, lookup.ErrUnavailable) && !isRangeFull)
+	})
 }
 
 func (n *Node) getContact() (ring.Contact, bool) {

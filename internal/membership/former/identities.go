@@ -10,10 +10,12 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/retention"
+	"pollen.example/pollen/internal/storage/statesync"
 	"pollen.example/pollen/internal/storage/store"
 )
 
@@ -30,6 +32,9 @@ type Options struct {
 	Resolve        func(key keyspace.Key, refresh bool, onDone func(*ring.Proof, error)) env.Cancel
 	SendHeartbeats func(*ring.Config)
 	IsResigning    func() bool
+	Transfers      *statesync.Service
+	// WriteRecord writes r like a client. A record that is neither saved nor refused may be written later.
+	WriteRecord func(r *record.Record, onDone func(isSaved, isRefused bool))
 	// Interval separates the heartbeats of Sealed and the checks of Identities.
 	Interval time.Duration
 }

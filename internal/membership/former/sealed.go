@@ -49,6 +49,7 @@ type sealedMembership struct {
 	*stored.Membership
 	// served holds the parts of the range that new groups have been seen to serve.
 	served []keyspace.Prefix
+	writeBack
 }
 
 func (m *sealedMembership) getConfig() *ring.Config { return m.Own.Config }
@@ -184,10 +185,17 @@ func (s *Sealed) checkServed(m *sealedMembership, prefix keyspace.Prefix) {
 			s.checkServed(m, prefix.Extend(1, 1))
 			return
 		}
-		retention.CheckServing(s.options.Transport, route.Config(), func() {
+		markServed := func() {
 			m.served = append(m.served, prefix)
 			if m.getConfig().Prefix.IsCoveredBy(m.served) {
 				s.release(m)
+			}
+		}
+		retention.CheckServing(s.options.Transport, route.Config(), func() {
+			if s.hasMissedRollback(m, route.Config()) {
+				s.writeBackRecords(m, prefix, route.Config(), markServed)
+			} else {
+				markServed()
 			}
 		})
 	})

@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/candidates"
 	"pollen.example/pollen/internal/membership/detector"
@@ -50,6 +51,8 @@ type Options struct {
 	SkipsSupervisor func(index int) bool
 	// CheckSupervisor is that of fence.Options.
 	CheckSupervisor func(ring.Contact)
+	// WriteRecord is that of former.Options.
+	WriteRecord func(r *record.Record, onDone func(isSaved, isRefused bool))
 	// MayBePruned reports whether slot in sources may have erased the value of key that expires at expiresAt.
 	MayBePruned func(key keyspace.Key, expiresAt uint64, sources *ring.Config, slot int) bool
 }
@@ -122,7 +125,7 @@ func New(options Options) (*Manager, error) {
 	g.retention = retention.New(retention.Options{
 		Sync: g.transfers, Router: g.router, ListHeldPrefixes: g.listRetainedPrefixes, Period: g.timing.Retention, MaxBytes: retention.DefaultMaxBytes,
 	})
-	if err := g.restore(options.Mux); err != nil {
+	if err := g.restore(options.Mux, options.WriteRecord); err != nil {
 		return nil, err
 	}
 	g.registerHandlers(options.Mux)

@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 
+	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/membership/agreement"
 	"pollen.example/pollen/internal/membership/candidates"
@@ -35,7 +36,7 @@ func (m *membership) buildSaved() *stored.Membership {
 }
 
 // restore loads the durable state, and starts the memberships that no reset has sealed.
-func (g *Manager) restore(mux *rpc.Mux) (err error) {
+func (g *Manager) restore(mux *rpc.Mux, writeRecord func(*record.Record, func(isSaved, isRefused bool))) (err error) {
 	g.dropped, err = stored.ReadDropped(g.store)
 	if err != nil {
 		return err
@@ -47,6 +48,7 @@ func (g *Manager) restore(mux *rpc.Mux) (err error) {
 	options := former.Options{
 		Env: g.env, Transport: g.transport, Network: g.network, Store: g.store, Dropped: g.dropped, ID: g.key.ID(),
 		Resolve: g.router.Resolve, SendHeartbeats: g.detector.SendHeartbeats, IsResigning: g.IsResigning, Interval: g.timing.Tick,
+		Transfers: g.transfers, WriteRecord: writeRecord,
 	}
 	g.formerIdentities, err = former.LoadIdentities(options)
 	if err != nil {
