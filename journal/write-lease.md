@@ -63,6 +63,8 @@ A side effect: members that still copy their range now grant leases, so the rest
 
 ## What remains
 
+This is the state at 078f0318. The later attempts are in [an outdated list of resets](outdated-list-of-resets.md) and [the writes of a replaced group](writes-of-a-replaced-group.md).
+
 A supervisor cannot know that it has relearned everything: if its file is outdated and every informed process is down, it sees an ordinary power cut. Requiring the word of
 22 members with a lease would close that, but would leave a network of one group read-only for ever after a power cut that costs the supervisor's disk.
 The guarantees state this and three other assumptions, and `fence_limits_test.go` shows each boundary.

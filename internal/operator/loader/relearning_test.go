@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -39,4 +42,21 @@ func TestRestoreFindsAllGroupsOfPeersWithManySlots(t *testing.T) {
 
 func TestRestoreFindsAGroupWhoseMembersAreInTheClientRole(t *testing.T) {
 	startOperator(t, groupSize, 0).restoreBesideLateMembers(1, func(peer *cluster.Peer) { peer.SetClientOnly(true) })
+}
+
+// The network file, the copy beside the root key and the archive are all from before the discard.
+func TestKnownBugRestoreFromBackupsBeforeADiscardServesDiscardedRecords(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 2*groupSize, 0, shortenHeartbeat)
+	request := buildRestore(o.exportNetwork())
+	cluster.CrashPeers(o.listMembers(0))
+	o.requireReset(discardRequest, loader.OutcomeDiscarded)
+	cluster.CrashPeers(o.Peers)
+	o.file = *o.Parameters
+	o.RestoreSupervisor(store.Snapshot{})
+	o.AddPeers(groupSize)
+	err := o.runReset(request)
+	knownbug.ExpectFailure(t, "discarded records were loaded", func(t require.TestingT) {
+		require.Error(t, err, "discarded records were loaded")
+	}, func() { o.requireOutcomes(loader.OutcomeRollback) })
 }

@@ -1,0 +1,44 @@
+# T10 and T15: an outdated network file undid a reset
+
+**Found** by a model that audited the tests. Three passing tests required the bug, and a model tester had seen the lost writes on real processes.
+
+**How it showed.** A range was reset with `--members-gone`. The supervisor was later restored from an older backup while the peers that knew the reset were down,
+and the replaced members returned. After five minutes it granted them leases, and they saved writes that were lost (T10).
+A `ring reset` from such a file signed a list without the earlier reset, which made discarded records valid again (T15).
+
+**Cause.** The supervisor took five minutes of silence for a proof that no reset existed. The command had no memory but the file that it was given.
+
+## Fix
+
+A new or copied store grants no lease until one of these confirms its list (`coordinator/confirmation.go`). The need for that survives a restart.
+
+| Source | Why it counts |
+|---|---|
+| Another supervisor that grants leases | The loader of such a reset waits for all supervisors |
+| More than f members that hold a lease, a whole lease after the restore | They have renewed it among themselves, which a replaced group cannot. Each grant names the member's last reset |
+| Any `ring reset` | The root key has just signed the list. The command now merges and updates the list in `root.key.signed.toml`, which also fixes T15 |
+
+A network without a root key has no resets, and needs no confirmation.
+
+`spec/fence.pml` no longer assumes that relearning succeeds. The old rule is `WEAK_UNCONFIRMED_RELEARNING`, and has a counterexample.
+I first wanted to ask the members at once. `WEAK_EARLY_CONFIRMATION` shows why not: a lease from before the reset then confirms a store that has lost it.
+The model also needed the fact that all supervisors store a reset in one round of calls. It has 3.5 million states, and 12 million with `CHANGING_LIST`.
+
+**Cost.** If the supervisor's store is lost and every group is interrupted before it has relearned the ring, the network is read-only until the operator resets one range,
+which loses nothing. `ring status` says so. It used to resume after five minutes. That cannot be kept: the supervisor sees the same in both cases, even after it has
+learned a reset from the peers, since a further one may have replaced those too. So `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` now ends with that step.
+
+**Tests.** `TestSupervisorFromAnOutdatedFileLetsNoReplacedQuorumWrite`, `TestRunningGroupOrAResetOfOneRangeConfirmsARestoredSupervisor` and
+`TestResetFromAnOutdatedNetworkFileKeepsTheEarlierResets`.
+
+## What stays open
+
+In each case, every running process and every file that one reads is identical to those of a history without the reset, in which the product must act.
+
+| Case | The other history | Attempt |
+|---|---|---|
+| The supervisor runs from a disk image, or from the directory that it has left | A power cut, after which writes must resume without the operator | Requiring a confirmation at every start ended the lost write, and failed `TestInterruptedGroupServesReadsAndResumesWritesWithTheSupervisor` |
+| The original of a copied directory, which has never run, starts with the first network file | The first start of a new network | A confirmation there would be one more step of each setup, and the operator would have no more knowledge in it |
+| The copy beside the root key is as old as the network file | A restore of a network that never had the discard | None is possible. Keep the root key, with its copy, off the supervisor's backups |
+
+Each has an expected failure, which the README names. A file from before `add-root-key` also needs no confirmation, since it shows no root key.
