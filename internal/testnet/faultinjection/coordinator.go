@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"pollen.example/pollen/internal/control/coordinator"
 	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/operator/loader"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -30,8 +33,9 @@ type productSupervisor struct {
 	// abandoned is the directory that the latest restore has replaced, or nil.
 	abandoned   *store.Snapshot
 	wasRestored bool
-	// store is that of the running process.
-	store *store.Store
+	// process is the latest one, and store its store.
+	process *coordinator.Supervisor
+	store   *store.Store
 }
 
 // addProductSupervisors lists the supervisors in the network file. The first has key.
@@ -70,7 +74,7 @@ func (r *run) startProductSupervisor(p *productSupervisor, prepare func(*store.S
 		panic(fmt.Sprintf("start the supervisor: %v", err))
 	}
 	p.host.SetReceiver(started.Receive)
-	p.store = opened
+	p.process, p.store = started, opened
 }
 
 // pickProductSupervisor returns nil in a run without them.
@@ -89,6 +93,26 @@ func (r *run) namesLostStore(config *ring.Config) bool {
 	}
 	wasRestored := slices.ContainsFunc(r.products, func(p *productSupervisor) bool { return p.wasRestored })
 	return wasRestored && !orderer.IsArbiter() && !slices.ContainsFunc(r.products, hasStore)
+}
+
+// confirmRestoredSupervisors follows the advice of the status if no range accepts writes.
+// The reset has no flag, so it must lose nothing.
+func (r *run) confirmRestoredSupervisors() {
+	var advised []keyspace.Prefix
+	for _, p := range r.products {
+		for _, g := range p.process.Status().Groups {
+			if g.Health == coordinator.HealthOK || g.Health == coordinator.HealthDegraded {
+				return
+			}
+			if strings.Contains(g.Cause, "grants no write lease") {
+				advised = append(advised, g.Ref.Prefix)
+			}
+		}
+	}
+	if len(advised) > 0 && len(r.commands) == 0 {
+		r.result.OutcomeCounts["reset_to_confirm"]++
+		r.startCommand(loader.Request{Prefixes: advised[:1]})
+	}
 }
 
 // recordListSize notes the group size that the faults explain for a short list of the product's supervisor. A group may

@@ -151,7 +151,16 @@ func (r *run) runPhases() {
 func (r *run) checkService() {
 	unconverged := r.waitForConvergence()
 	r.reportUnavailability("no convergence", unconverged)
+	// Running members would have confirmed a restored supervisor by then.
+	var stopOperator env.Cancel
+	stopOperator = r.control.After(r.ring.Timing.GetFenceWait(), func() {
+		if slices.ContainsFunc(r.products, func(p *productSupervisor) bool { return p.wasRestored }) {
+			stopOperator = env.Repeat(r.control, heartbeat, r.confirmRestoredSupervisors)
+		}
+	})
 	r.reportUnavailability("audit incomplete", r.runAudit(unconverged))
+	stopOperator()
+	r.reportUnavailability("reset unfinished", r.waitForCommands())
 }
 
 // runFor runs the network and the monitor until duration passes or a violation occurs.
