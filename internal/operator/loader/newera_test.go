@@ -58,7 +58,9 @@ func TestAppendThatFailsAtANewEraWithAKnownOutcomeIsNotListed(t *testing.T) {
 	o.beginEra()
 	stopAppends()
 	o.RunFor(time.Minute)
-	entries, err := awaitResult(client, func(onDone func([]inbox.Entry, error)) { client.node.Inboxes.List(cluster.OwnerKey.ID(), "box", 0, onDone) })
+	entries, err := awaitResult(client, func(onDone func([]inbox.Entry, error)) {
+		client.node.Inboxes.List(cluster.OwnerKey.ID(), "box", 0, onDone)
+	})
 	require.NoError(t, err)
 	require.NotEmpty(t, refusals)
 	for _, entry := range entries {
