@@ -10,6 +10,6 @@ I did not let the next call skip the entries that are carried already. A listing
 
 **Cost.** Such a call takes as long as the upload of the unacknowledged entries. A rotation is due only once the acknowledgements outnumber those.
 
-**What remains.** A client that always sets a timeout below twice that time, and then exits, still finishes no rotation.
+**What remains.** A client that always sets a timeout below twice that time, and then exits, still finishes no rotation: `TestKnownBugRotationOutlastsACallWithASetTimeout`.
 
 **Test.** `TestRotationCarriesAFullInboxAtTheDefaultUploadLimit` now requires the new floor when the call returns.

@@ -16,7 +16,7 @@
 
 **Cost.** A notification has three transmissions instead of five, so that a silent address still gets at most six datagrams. My first version sent nine, which `TestSilentSubscriberGetsFewNotifications` refused. The idle traffic is unchanged.
 
-**What remains.** A check still trusts one member. The bound can be missed if that member has missed the write, and each of the two others has missed it too or has restarted.
+**What remains.** A check still trusts one member. The bound can be missed if that member has missed the write, and each of the two others has missed it too or has restarted: `TestKnownBugWatchTrustsALaggingMemberAfterTheOthersRestart`.
 
 **Test.** `TestWatchFindsTheUpdateOfAnOutageBesideALaggingMember` failed before. A first version with 100 writes at an arbitrary time passed without the fix: the outage must follow a check.
 

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -212,27 +213,39 @@ func TestAcknowledgementsThatNoRotationFreesCauseNone(t *testing.T) {
 	require.EqualValues(t, 1, f.getFloor())
 }
 
-// A short-lived client exits when its call returns, so the rotation must not outlast a call with the default timeout.
-func TestRotationCarriesAFullInboxAtTheDefaultUploadLimit(t *testing.T) {
+// startLongRotation returns when an acknowledgement with timeout does, whose rotation must carry the entries of kept.
+func startLongRotation(t *testing.T, timeout time.Duration) (f *fixture, kept []record.ItemID) {
 	slowtest.Skip(t)
-	for _, timeout := range []time.Duration{0, lookup.DefaultTimeout} {
-		f := startFixture(t, 64, testLimits)
-		kept := f.storeEntries(f.members, f.signEntries(nil, 2, 0, int(testLimits.StrangerCapacity)))
-		f.rotate(1)
-		var unknown []record.ItemID
-		for index := range len(kept) + 64 {
-			unknown = append(unknown, record.ItemID{1, byte(index >> 8), byte(index)})
-		}
-		f.RunFor(10 * time.Second)
-		require.NoError(t, static.Await(f.Cluster, func(onDone func(error)) {
-			f.owner.Acknowledge(f.Owner, inboxName, unknown, lookup.WriteOptions{Timeout: timeout}, onDone)
-		}))
-		if timeout != 0 {
-			f.RunFor(time.Minute)
-		}
+	f = startFixture(t, 64, testLimits)
+	kept = f.storeEntries(f.members, f.signEntries(nil, 2, 0, int(testLimits.StrangerCapacity)))
+	f.rotate(1)
+	var unknown []record.ItemID
+	for index := range len(kept) + 64 {
+		unknown = append(unknown, record.ItemID{1, byte(index >> 8), byte(index)})
+	}
+	f.RunFor(10 * time.Second)
+	require.NoError(t, static.Await(f.Cluster, func(onDone func(error)) {
+		f.owner.Acknowledge(f.Owner, inboxName, unknown, lookup.WriteOptions{Timeout: timeout}, onDone)
+	}))
+	return f, kept
+}
+
+// A short-lived client exits when its call returns.
+func TestRotationCarriesAFullInboxAtTheDefaultUploadLimit(t *testing.T) {
+	f, kept := startLongRotation(t, 0)
+	require.EqualValues(t, 3, f.getFloor())
+	require.ElementsMatch(t, kept, f.listIDs())
+}
+
+func TestKnownBugRotationOutlastsACallWithASetTimeout(t *testing.T) {
+	f, kept := startLongRotation(t, lookup.DefaultTimeout)
+	knownbug.ExpectFailure(t, "the floor is not raised", func(t require.TestingT) {
+		require.EqualValues(t, 3, f.getFloor(), "the floor is not raised")
+	}, func() {
+		f.RunFor(time.Minute)
 		require.EqualValues(t, 3, f.getFloor())
 		require.ElementsMatch(t, kept, f.listIDs())
-	}
+	})
 }
 
 func TestConcurrentRotationDoesNotUndoNewLimits(t *testing.T) {

@@ -44,16 +44,18 @@ func requireKeyStates(t *testing.T, latest []lookup.GetResult, expected []*recor
 	}
 }
 
+func restartMembers(c *static.Cluster, members []*static.Peer, _ *static.Peer) {
+	for _, p := range members {
+		p.Mux = new(rpc.Mux)
+		p.StartVoter(c.Parameters.ID)
+	}
+}
+
 func TestRosterFindsUpdatesAfterLossOfSubscriptions(t *testing.T) {
 	slowtest.Skip(t)
 	t.Parallel()
 	for name, loseSubscriptions := range map[string]func(c *static.Cluster, members []*static.Peer, watcher *static.Peer){
-		"members restart": func(c *static.Cluster, members []*static.Peer, _ *static.Peer) {
-			for _, p := range members {
-				p.Mux = new(rpc.Mux)
-				p.StartVoter(c.Parameters.ID)
-			}
-		},
+		"members restart": restartMembers,
 		"notifications are lost": func(_ *static.Cluster, _ []*static.Peer, watcher *static.Peer) {
 			watcher.Intercept = func(request *rpc.Request) bool {
 				_, isNotification := request.Message.(*message.Notification)
@@ -224,8 +226,9 @@ func TestIdleTrafficOfWatchesDoesNotGrow(t *testing.T) {
 	knownbug.ExpectMiss(t, "growth of the idle traffic", float64(largeByteCount)/float64(smallByteCount), 1.5, 4)
 }
 
-// The outage follows the checks, so the watcher does not notice it. One member misses the write, and confirms the old state.
-func TestWatchFindsTheUpdateOfAnOutageBesideALaggingMember(t *testing.T) {
+// measureDelayBesideALaggingMember returns the longest time until a watch has an update, for any member that misses the write and
+// confirms the old state. loseSubscriptions runs just after a check.
+func measureDelayBesideALaggingMember(t *testing.T, loseSubscriptions func(*static.Cluster, []*static.Peer, *static.Peer)) (maxDelay time.Duration) {
 	const memberCount = 4
 	for laggingIndex := range memberCount {
 		c := static.New(t)
@@ -242,18 +245,31 @@ func TestWatchFindsTheUpdateOfAnOutageBesideALaggingMember(t *testing.T) {
 				return isWrite && index == laggingIndex
 			}
 		}
-		for !isChecked {
-			c.RunFor(100 * time.Millisecond)
-		}
+		require.True(t, c.RunUntil(watchBound, func() bool { return isChecked }))
 		c.RunFor(100 * time.Millisecond)
 		lostAt := c.Now()
+		loseSubscriptions(c, members, watcher)
+		require.NoError(t, c.Write(writer, missed))
+		require.True(t, c.RunUntil(5*watchBound, func() bool { return latest[0].Record != nil || latest[0].Err != nil }))
+		require.Equal(t, lookup.GetResult{Record: missed}, latest[0])
+		maxDelay = max(maxDelay, c.Now()-lostAt)
+	}
+	return maxDelay
+}
+
+// The outage is too short for the watcher to notice.
+func TestWatchFindsTheUpdateOfAnOutageBesideALaggingMember(t *testing.T) {
+	delay := measureDelayBesideALaggingMember(t, func(c *static.Cluster, _ []*static.Peer, watcher *static.Peer) {
+		endsAt := c.Now() + 6*time.Second
 		c.SetLink(func(_ *virtual.Host, packet virtual.Packet) {
-			if c.Now() > lostAt+6*time.Second || packet.To != watcher.Address() {
+			if c.Now() > endsAt || packet.To != watcher.Address() {
 				c.Deliver(40*time.Millisecond, packet)
 			}
 		})
-		require.NoError(t, c.Write(writer, missed))
-		c.RunFor(watchBound)
-		require.Equal(t, lookup.GetResult{Record: missed}, latest[0], "lagging member %d", laggingIndex)
-	}
+	})
+	require.LessOrEqual(t, delay, watchBound)
+}
+
+func TestKnownBugWatchTrustsALaggingMemberAfterTheOthersRestart(t *testing.T) {
+	knownbug.ExpectMiss(t, "delay of the update", measureDelayBesideALaggingMember(t, restartMembers), watchBound, 75*time.Second)
 }
