@@ -111,7 +111,7 @@ func (c *Client) CreateInbox(ctx context.Context, key *Key, name string, limits 
 	if err != nil {
 		return wrapError("create inbox", Address{key.Owner(), name}, err)
 	}
-	return c.changeInbox(ctx, "create inbox", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
+	return c.changeInbox(markTransfer(ctx), "create inbox", key, name, func(n *node.Node, options lookup.WriteOptions, onDone func(error)) env.Cancel {
 		return n.Inboxes.Create((*identity.Key)(key), name, converted, options, onDone)
 	})
 }

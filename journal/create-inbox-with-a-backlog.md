@@ -6,4 +6,4 @@
 
 **Fix.** Its default timeout counts from the latest progress, as that of an acknowledgement does. The rotation itself stays: nobody knows what a rollback has lost. It is needed once in each era.
 
-**Test.** `TestChangeOfLimitsCarriesABacklogBeyondTheDefaultTimeout`.
+**Test.** `TestChangeOfLimitsCarriesABacklogBeyondTheDefaultTimeout`. The first version of the fix passed it, and still failed the real run, because each interface set a deadline of its own.

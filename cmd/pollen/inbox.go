@@ -54,7 +54,8 @@ type inboxCreateCommand struct {
 	Name             recordName `arg:"" help:"1 to 255 bytes of UTF-8."`
 }
 
-func (c *inboxCreateCommand) Run(ctx context.Context) error {
+func (c *inboxCreateCommand) Run(ctx context.Context, command *kong.Context) error {
+	c.countFromProgress(command)
 	return c.printSignedCall(ctx, func(ctx context.Context, client *pollen.Client, key *pollen.Key) (result, error) {
 		address := pollen.Address{Owner: key.Owner(), Name: string(c.Name)}
 		limits := pollen.InboxLimits{StrangerCapacity: int(c.StrangerCapacity), TicketCapacity: int(c.TicketCapacity), WorkBits: int(c.WorkBits)}

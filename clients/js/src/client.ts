@@ -338,7 +338,7 @@ export class PollenClient {
       throw new PollenError("invalid", `limits are ${[strangerCapacity, ticketCapacity, workBits]}, expected integers`);
     }
     const body = JSON.stringify({ stranger_capacity: strangerCapacity, ticket_capacity: ticketCapacity, work_bits: workBits });
-    await this.#callAsOwner({ method: "PUT", path: `/v1/inboxes/${encodePath("self", name)}`, body }, options);
+    await this.#callAsOwner({ method: "PUT", path: `/v1/inboxes/${encodePath("self", name)}`, body, isLong: true }, options);
   }
 
   /** Returns the secret whose holders append to the inbox name without work, within a capacity of their own. Each label has one. */

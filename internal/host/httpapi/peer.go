@@ -78,7 +78,7 @@ func NewPeerRoutes(peer Peer, client *pollen.Client, networkID string, key *poll
 		newTimedRoute(http.MethodDelete, "/v1/accounts/{account}/records/{name}", a.deleteOwnRecord),
 		newTransferRoute(http.MethodGet, "/v1/accounts/{account}/records", a.listRecords),
 		newTimedRoute(http.MethodGet, "/v1/accounts/{account}", a.getAccount),
-		newTimedRoute(http.MethodPut, "/v1/inboxes/self/{name}", a.createInbox),
+		newTransferRoute(http.MethodPut, "/v1/inboxes/self/{name}", a.createInbox),
 		newTransferRoute(http.MethodDelete, "/v1/inboxes/self/{name}", a.acknowledgeEntries, "entry"),
 		newTimedRoute(http.MethodPost, "/v1/inboxes/{owner}/{name}", a.appendEntry, "ticket"),
 		newTransferRoute(http.MethodGet, "/v1/inboxes/{owner}/{name}", a.listEntries),
