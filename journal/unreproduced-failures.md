@@ -17,3 +17,9 @@ Unaffected clients kept their limits with both kinds of read. They did with buil
 **One stuck client.** A model reviewer ran two networks of the promise check on two cores. With certified reads and at most f faults, one daemon failed 40 gets in 48 s, and the others none. Nobody traced it.
 
 **K23 and K34** were not run. A supervisor with a million peers exceeds what a test in CI can have, and the 1,000 machines for 50,000 peers were not available.
+
+## Later attempts at known issues without a test
+
+**A slow relay** now has `TestKnownBugOneSlowRelayOfTwoFailsWrites`. Two of three seeds fail 6 to 7% of the writes of 12 peers, far fewer than the real run. With two fast relays, all three save every write.
+
+**`load_surge_home`** was cut down to 72 peers, one group of 64, and 20 s at 20 times the load. 1.4% and 7% of the lookups failed in two runs. But 6% failed with uplinks of 100 Mbit/s too, so that is another overload, and it is no test of this issue.

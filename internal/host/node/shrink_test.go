@@ -39,3 +39,17 @@ func TestSmallPublicNetworkOutlastsChurnAtHalfOfItsPeak(t *testing.T) {
 	}
 	n.RequireAllSaved()
 }
+
+// The spare peers have just started, so no list names them yet.
+func TestKnownBugRecoveryShrinksAGroupBesideSparePeers(t *testing.T) {
+	slowtest.Skip(t)
+	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	n.AddPeers(3)
+	cluster.CrashPeers(n.ListMembers(config)[:3])
+	faultLimit := config.FaultLimit()
+	n.inspectProvenConfigs(2*time.Minute, func(proven *ring.Config) { faultLimit = min(faultLimit, proven.FaultLimit()) })
+	knownbug.ExpectMiss(t, "lowest fault limit", faultLimit, config.FaultLimit(), config.FaultLimit()-1)
+	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	n.RequireAllSaved()
+}
