@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
 
@@ -71,4 +72,25 @@ func TestStepOfAllClocksErasesNoLiveValueWhileItIsRecent(t *testing.T) {
 	host.SetClockOffset(30 * day)
 	network.RunFor(5 * time.Hour)
 	require.True(t, isErased(named) && isErased(blob))
+}
+
+func TestKnownBugSuspendDelaysTheErasureOfExpiredValues(t *testing.T) {
+	const interval = 15 * time.Minute
+	network := virtual.New(1)
+	host := network.AddHost("member", virtual.MakeAddress(1))
+	s := startPruner(t, host, interval)
+	expiring := &record.Record{Name: "presence", Sequence: 1, Value: []byte("value"), ExpiresAt: uint64(network.WallTime().Add(2 * time.Hour).Unix())}
+	require.NoError(t, expiring.Prepare(cluster.OwnerKey.ID()))
+	_, err := s.Put(expiring)
+	require.NoError(t, err)
+	network.RunFor(time.Hour / 2)
+	host.Suspend()
+	network.RunFor(8 * time.Hour)
+	host.Resume()
+	resumedAt := network.Now()
+	require.True(t, network.RunUntil(day, func() bool {
+		entry, _ := s.Lookup(expiring.Key())
+		return entry.Pruned
+	}))
+	knownbug.ExpectMiss(t, "time from the resume until the erasure", network.Now()-resumedAt, interval, 2*time.Hour)
 }
