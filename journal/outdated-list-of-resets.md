@@ -15,16 +15,17 @@ A new or copied store grants no lease until one of these confirms its list (`coo
 | Source | Why it counts |
 |---|---|
 | Another supervisor that grants leases | The loader of such a reset waits for all supervisors |
-| More than f members that hold a lease, a whole lease after the restore | They have renewed it among themselves, which a replaced group cannot. Each grant names the member's last reset |
+| More than f members that hold a lease | A replaced group has none once its range is open. Each grant names the member's last reset |
 | Any `ring reset` | The root key has just signed the list. The command now merges and updates the list in `root.key.signed.toml`, which also fixes T15 |
 
 A network without a root key has no resets, and needs no confirmation.
 
 `spec/fence.pml` no longer assumes that relearning succeeds. The old rule is `WEAK_UNCONFIRMED_RELEARNING`, and has a counterexample.
-I first wanted to ask the members at once. `WEAK_EARLY_CONFIRMATION` shows why not: a lease from before the reset then confirms a store that has lost it.
-The model also needed the fact that all supervisors store a reset in one round of calls. It has 3.5 million states, and 12 million with `CHANGING_LIST`.
+My first version asked the members only a whole lease after the restore, since an earlier lease can precede a reset that the store has lost.
+That failed `TestPromisesHoldUnderFaults`, which kills all processes soon after a restore. The members are now asked at once. Such a reset is still in its wait,
+and its loader repeats its request throughout the five minutes of relearning. `WITHOUT_REPEATED_REQUEST` shows that the rule depends on that.
 
-**Cost.** If the supervisor's store is lost and every group is interrupted before it has relearned the ring, the network is read-only until the operator resets one range,
+**Cost.** If the supervisor's store is lost and every group is interrupted before the supervisor has reached it, the network is read-only until the operator resets one range,
 which loses nothing. `ring status` says so. It used to resume after five minutes. That cannot be kept: the supervisor sees the same in both cases, even after it has
 learned a reset from the peers, since a further one may have replaced those too. So `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` now ends with that step.
 

@@ -8,7 +8,7 @@
  *
  * The loader opens the range WAIT after the last supervisor has stored the reset. A supervisor can lose its store at
  * any time. It then grants nothing until it has the list of another supervisor that grants, of the operator, or of an
- * honest member that holds a lease although the supervisor has granted none for LEASE.
+ * honest member that holds a lease.
  *
  * With CHANGING_LIST, the operator adds and removes the second supervisor at any time. An added one starts with an
  * empty store. Members accept the grants of any that has ever been listed. The loader waits for those that the first
@@ -18,6 +18,7 @@
  *  - The members are gone: no request that is sent during the wait is granted by f + 1 members.
  *  - A paused member has a clock that goes on.
  *  - The operator confirms only a list with every reset that was published, and no lost store passes for the current one.
+ *  - A loader that still waits, and so repeats its request, reaches a supervisor in the minutes for which that relearns.
  *  - A supervisor that the operator removes is stopped.
  *  - The first supervisor, or the operator's network file, lists an added one by the time that has relearned.
  *
@@ -50,8 +51,6 @@ byte waited;
 
 /* has_reset is what a supervisor holds now, and has_stored what it has told the loader. */
 bool has_reset[2], has_stored[2], is_relearning[2];
-/* silent_time is the time since a supervisor has last lost its store, up to LEASE, while one is relearning. */
-byte silent_time;
 
 /* These describe the second supervisor. is_awaited is what the loader believes. */
 bool is_listed = true, is_running = true, is_awaited = true;
@@ -118,16 +117,18 @@ end:	do
 #define self (_pid - HONEST_COUNT)
 #ifdef WEAK_UNCONFIRMED_RELEARNING
 /* The supervisor only waits. */
-#define confirms(member) (silent_time == LEASE)
-#elif defined(WEAK_EARLY_CONFIRMATION)
-#define confirms(member) (lease[member] > 0)
+#define confirms(member) true
 #else
-#define confirms(member) (silent_time == LEASE && lease[member] > 0)
+#define confirms(member) (lease[member] > 0)
+#endif
+#ifdef WITHOUT_REPEATED_REQUEST
+#define is_informed_by_loader false
+#else
+#define is_informed_by_loader (phase != open && (has_stored[0] || has_stored[1]))
 #endif
 
 inline end_relearning(learns_reset) {
-	is_relearning[self] = false; silent_time = (is_relearning[1 - self] -> silent_time : 0);
-	has_reset[self] = has_reset[self] || (learns_reset)
+	is_relearning[self] = false; has_reset[self] = has_reset[self] || (learns_reset) || is_informed_by_loader
 }
 
 active [2] proctype run_supervisor() {
@@ -143,13 +144,13 @@ end:	do
 		is_running = false
 #endif
 	}
-	:: d_step { self == 1 && !is_listed -> is_listed = true; is_running = true; has_reset[1] = false; silent_time = 0;
+	:: d_step { self == 1 && !is_listed -> is_listed = true; is_running = true; has_reset[1] = false;
 #ifndef WEAK_ADDED_SUPERVISOR_GRANTS
 		is_relearning[1] = true
 #endif
 	}
 #endif
-	:: d_step { has_reset[self] = false; silent_time = 0;
+	:: d_step { has_reset[self] = false;
 #ifndef WEAK_NO_RELEARNING
 		is_relearning[self] = true
 #endif
@@ -159,7 +160,7 @@ end:	do
 #else
 	:: d_step { is_relearning[self] -> end_relearning(false) }
 #endif
-	:: d_step { is_relearning[self] && silent_time == LEASE && !is_relearning[1 - self] && is_running -> end_relearning(has_reset[1 - self]) }
+	:: d_step { is_relearning[self] && !is_relearning[1 - self] && is_running -> end_relearning(has_reset[1 - self]) }
 	/* Members 1 and 2 are alike, and only member 0 is ever sealed. */
 	:: d_step { is_relearning[self] && confirms(0) -> end_relearning(is_sealed[0]) }
 	:: d_step { is_relearning[self] && confirms(1) -> end_relearning(false) }
@@ -171,15 +172,13 @@ active proctype run_loader_and_clock() {
 end:	do
 	:: d_step { phase == publishing && is_published -> phase = waiting }
 	:: d_step { phase == waiting && waited >= WAIT -> phase = open }
-	/* All supervisors must answer one round of calls, which is much shorter than a lease. */
-	:: d_step { phase != publishing || !has_stored[0] && !has_stored[1] ->
+	:: d_step {
 #ifndef WITHOUT_RUNNING_CLOCKS
 		for (member : 0 .. HONEST_COUNT - 1) {
 			lease[member] = lease[member] - (lease[member] > 0);
 			request_lease[member] = request_lease[member] - (request_lease[member] > 0)
 		}
 #endif
-		silent_time = silent_time + ((is_relearning[0] || is_relearning[1]) && silent_time < LEASE);
 		member = 0; waited = waited + (phase == waiting && waited < WAIT)
 	}
 	:: assert(phase != open || acknowledgement_count < QUORUM)

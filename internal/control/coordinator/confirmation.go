@@ -14,12 +14,12 @@ import (
 
 // A new or copied store may lack a reset, and the only peers that run may be the members which that reset has replaced. Their
 // silence about it proves nothing. So the supervisor grants no write lease until its list of resets is confirmed: by another
-// supervisor that grants them, by a group whose leases have outlasted the restore, or by a loader, whose list the root key has
+// supervisor that grants them, by a group that still holds leases, or by a loader, whose list the root key has
 // just signed. See spec/fence.pml.
 
 // resetConfirmation is the state of a supervisor whose list of resets is not confirmed.
 type resetConfirmation struct {
-	startedAt, requestedAt time.Duration
+	requestedAt time.Duration
 }
 
 // loadConfirmation continues an earlier wait for a confirmation, or begins one if isNewStore. Only a root key can sign a reset.
@@ -28,7 +28,7 @@ func (s *Supervisor) loadConfirmation(isNewStore bool) {
 		s.store.SetState(unconfirmedStateName, []byte{stateFormatVersion})
 	}
 	if s.store.State(unconfirmedStateName) != nil {
-		s.confirmation = &resetConfirmation{startedAt: s.env.Now()}
+		s.confirmation = new(resetConfirmation)
 	}
 }
 
@@ -39,15 +39,15 @@ func (s *Supervisor) confirmResets() {
 	}
 }
 
-// checkConfirmation asks members only once every lease from before the restore has ended. A reset that has opened a range
-// has left its old group nobody who could renew one.
+// checkConfirmation relies on the fence: a reset that has opened a range has left its old group no lease. The loader of one
+// that still waits repeats its request during the relearning.
 func (s *Supervisor) checkConfirmation() {
 	c := s.confirmation
 	switch {
-	case c == nil || s.relearning != nil:
+	case c == nil:
 	case s.reachesInformedSupervisor():
 		s.confirmResets()
-	case s.env.Now()-c.startedAt >= s.network.Timing.GetWriteLease():
+	default:
 		writable := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool {
 			return g.health.lastProbe == nil || g.health.lastProbe.writerCount == 0
 		})

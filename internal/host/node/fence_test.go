@@ -359,18 +359,19 @@ func TestRunningGroupOrAResetOfOneRangeConfirmsARestoredSupervisor(t *testing.T)
 				AdjustTiming: []func(*ring.Timing){cluster.DisableResizes, cluster.DisableRotation},
 			})}
 			n.RestoreSupervisor(store.Snapshot{})
-			if !isRunning {
+			if isRunning {
+				// The relearning is not over yet.
+				n.RunFor(n.Parameters.Timing.Lease * 2 / 5)
+			} else {
 				interruptions["restart"](n, n.Peers)()
-			}
-			n.RunFor(n.Parameters.Timing.Lease)
-			if !isRunning {
+				n.RunFor(n.Parameters.Timing.Lease)
 				n.requireNoWrite()
 				n.Reset(nil, keyspace.Prefix{Length: 1}, 0)
 				n.RunFor(time.Minute)
 			}
 			n.RestartSupervisor()
 			interruptions["restart"](n, n.Peers)()
-			n.writeWhenWritable(time.Minute)
+			n.writeWhenWritable(n.Parameters.Timing.Lease * 2 / 3)
 		})
 	}
 }
