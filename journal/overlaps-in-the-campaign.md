@@ -17,14 +17,15 @@
 |---|---|
 | N11: a dropped name is absent | 6 of 6 seeds of its phase |
 | N13, N14: a device signs under an unsaved control record | 2 of 6 |
-| N16: a list of two groups is not renewed | 1 of 3 |
+| N16: a list of two groups is not renewed | 4 of 9 |
 | N17: `Create` ignores announcements | 2 of 6 |
-| N10: `HasQueried` is derived from the exchanges | **None of 9** |
+| N10: `HasQueried` is derived from the exchanges | 11 of 50 |
 | N12: equal generations, and members compare only those | **None of 6** |
 
-The first four are in the mutation table. N1 to N6 need ranges with disjoint members, which the campaign's few machines seldom have, and no mutant of them was tried. N15 needs a failed sync, which the campaign does not inject.
+The first five are in the mutation table. N1 to N6 need ranges with disjoint members, which the campaign's few machines seldom have, and no mutant of them was tried. N15 needs a failed sync, which the campaign does not inject.
 
 **What failed.**
 - I first ran the overlaps during the faults. Calls with five to ten round trips seldom get far there: 21 seeds interrupted 2 additions, and deleted 5 accounts. After the audit, 9 seeds had 43 and 57.
 - Dropping the control record at random members showed no N13 in 9 seeds. The other change must pass its fence before the record arrives, so both are now held back.
+- N10 did not show in 27 seeds. My filter missed the expiry check, which names an adjacent key, and stalls of up to 2 s were too long. It shows with stalls of under a second on fast links.
 - My first invariant for the discard phase forbade a new era, and failed at once. Every reset that permits a rollback begins one, by design.

@@ -48,6 +48,10 @@ var campaignMutations = []mutation{
 		"long_list_is_not_renewed", "internal/control/coordinator/renewal.go",
 		[]string{"if g.sample == nil || s.hasFull", "if g.sample == nil || len(g.sample) >= 2*s.network.GroupSize || s.hasFull"}, "no replacement",
 	},
+	{
+		"get_joins_a_read_with_votes", "internal/client/collection/progress.go",
+		[]string{"return c.hasQueried", "return c.delegate.totalCount > 0 || len(c.exchanges) > 0"}, "stale read",
+	},
 	{"rotation_carries_nothing", "internal/client/inbox/owner.go", []string{"o.write(control, carried,", "o.write(control, carried[:0],"}, "omitted entry"},
 	{
 		"listing_trusts_any_vote", "internal/client/lookup/listingfetch.go",

@@ -1,6 +1,7 @@
 package faultinjection
 
 import (
+	"bytes"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
@@ -59,10 +60,11 @@ func (r *run) holdMessages(matches func(message.Message) bool, receivers endpoin
 }
 
 // buildReadMatcher selects either the expiry checks of key or its other reads, except those of a writer.
+// An expiry check names an adjacent key.
 func buildReadMatcher(key keyspace.Key, isExpiryCheck bool) func(message.Message) bool {
 	return func(m message.Message) bool {
 		read, isRead := m.(*message.Read)
-		return isRead && read.Key == key && !read.IncludesPromises && (read.Deadline != 0) == isExpiryCheck
+		return isRead && bytes.HasPrefix(read.Key[:], key[:len(key)-1]) && !read.IncludesPromises && (read.Deadline != 0) == isExpiryCheck
 	}
 }
 
@@ -70,7 +72,8 @@ func buildReadMatcher(key keyspace.Key, isExpiryCheck bool) func(message.Message
 // another client saves a third version, and the reader reads again. That read must not take the votes of the first.
 func (r *run) overlapReads() {
 	key, reader, writer := pickRandom(r.random, r.keys[1:keyCount]...), r.clients[2], r.clients[1]
-	stall := 4*r.maxDelay + r.drawDuration(heartbeat/2)
+	// The late votes must arrive between two of the first rounds of the read.
+	stall := 4*r.maxDelay + r.drawDuration(heartbeat/8+4*r.maxDelay)
 	r.holdMessages(buildReadMatcher(key, false), endpointSet(r.random.Uint64()), stall)
 	r.holdMessages(buildReadMatcher(key, true), allEndpoints, stall+heartbeat/2)
 	r.read(reader, key, func(error) {})
@@ -82,7 +85,7 @@ func (r *run) overlapReads() {
 		draft.Value = r.drawValue()
 		writer.Node.Client.Put(r.owner, draft, w.options, w.finish)
 	})
-	writer.Host.After(stall+r.drawDuration(heartbeat/4), func() {
+	writer.Host.After(stall+r.drawDuration(heartbeat/8), func() {
 		r.write(writer, key, func(err error) {
 			r.countSuccess("reads_overlapped", err)
 			r.read(reader, key, func(error) {})
