@@ -81,6 +81,8 @@ type Node struct {
 	monitor    *nat.Monitor
 	enrollment *registration.Client
 	hasLeft    bool
+	// hasPrivateRoute is set once the node, or a group, is known to be reachable at private addresses.
+	hasPrivateRoute bool
 	// updates is nil if the network is fixed.
 	updates *netupdate.Service
 
@@ -113,7 +115,7 @@ func New(options Options) (*Node, error) {
 			return nil, fmt.Errorf("start peer: %w", err)
 		}
 	}
-	n := &Node{store: options.Store, isClientOnly: true}
+	n := &Node{store: options.Store, isClientOnly: true, hasPrivateRoute: isPrivate(options.PublicAddress.Addr())}
 	n.startTransport(options)
 	var wrappedTransport rpc.Transport = n.Transport
 	if options.WrapTransport != nil {
@@ -124,7 +126,7 @@ func New(options Options) (*Node, error) {
 	wrappedTransport = n.startNetworkUpdates(options, wrappedTransport, mux)
 	n.Router = routing.New(options.Env, wrappedTransport, mux, options.Network, routing.Options{
 		Routes: options.Routes, IsPeer: options.Store != nil, OwnPrefixes: n.listOwnPrefixes,
-		ListSeedPeers: n.listSeedPeers, OnLocation: n.refreshRegistration,
+		ListSeedPeers: n.listSeedPeers, OnLocation: n.refreshRegistration, OnStore: n.notePrivateMembers,
 		OnLearn: func(proof *ring.Proof) {
 			if n.Groups != nil {
 				// Deferred, because the group manager itself adds routes.
@@ -169,7 +171,7 @@ func (n *Node) startTransport(options Options) {
 	n.tunnel = tunnel.New(tunnelOptions)
 	n.Transport = transport.New(n.tunnel, options.Key, options.Network.ID, transport.Options{
 		UploadLimit: options.UploadLimit, IsSupervisor: options.Network.IsSupervisor,
-		IsAddressAllowed: func(address netip.Addr) bool { return rpc.IsInNetworkScope(options.Network, address) },
+		IsAddressAllowed: func(address netip.Addr) bool { return n.isAddressAllowed(options.Network, address) },
 	})
 	n.tunnel.Attach(n.Transport)
 }

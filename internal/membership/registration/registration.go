@@ -103,6 +103,9 @@ func (c *Client) addSessions(getDelay func() time.Duration) {
 	}
 }
 
+// GetSource returns the address at which a supervisor has last seen the peer, or zero.
+func (c *Client) GetSource() netip.AddrPort { return c.latestSource }
+
 // selectShard returns the shard of source, or a guess if that is not valid.
 func (c *Client) selectShard(source netip.AddrPort) ring.Shard {
 	if source.IsValid() {

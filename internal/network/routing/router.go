@@ -57,6 +57,8 @@ type Options struct {
 	OnLocation func()
 	// OnLearn, if set, receives each new route that the router itself fetched.
 	OnLearn func(*ring.Proof)
+	// OnStore, if set, receives each verified route that enters the cache, from any source.
+	OnStore func(*ring.Proof)
 }
 
 // Router caches proven configurations, searches for missing ones and answers RouteRequest.
@@ -151,6 +153,9 @@ func (r *Router) store(proof *ring.Proof, confirmedAt time.Duration) *Route {
 	added := newRoute(proof)
 	added.confirmedAt, added.storedAt, added.usedAt = confirmedAt, r.env.Now(), r.env.Now()
 	r.table.insert(added)
+	if r.options.OnStore != nil {
+		r.options.OnStore(proof)
+	}
 	r.finishSatisfiedSearches(config.Prefix, false)
 	return added
 }

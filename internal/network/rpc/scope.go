@@ -38,7 +38,7 @@ func IsInNetworkScope(network *ring.Network, address netip.Addr) bool {
 	}
 	isLocalHost := func(host ring.Contact) bool {
 		hostAddress := host.Address.Addr().Unmap()
-		return hostAddress.IsLoopback() || hostAddress.IsValid() && !IsInScope(netip.Addr{}, hostAddress) && !address.IsLoopback()
+		return hostAddress.IsLoopback() || hostAddress.IsValid() && !ring.IsPublicAddress(hostAddress) && !address.IsLoopback()
 	}
 	hosts := append(network.ListSupervisors(), network.Bootstrap...)
 	// Cached routes must also work while no host name can be resolved.

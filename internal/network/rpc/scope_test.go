@@ -29,6 +29,7 @@ func TestNetworkFileDecidesTheScopeOfPublishedAddresses(t *testing.T) {
 	}
 	assert.Equal(t, []netip.Addr{public}, listAllowed(public, netip.Addr{}))
 	assert.Equal(t, []netip.Addr{public, private}, listAllowed(public, private))
+	assert.Equal(t, []netip.Addr{public, private}, listAllowed(netip.MustParseAddr("100.64.0.2"), netip.Addr{}))
 	assert.Equal(t, []netip.Addr{public, private, loopback}, listAllowed(loopback, public))
 	assert.Equal(t, []netip.Addr{public, private, loopback}, listAllowed(netip.Addr{}, netip.Addr{}))
 }
