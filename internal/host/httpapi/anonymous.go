@@ -6,10 +6,19 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
+)
+
+const (
+	// evictionInterval is the mean time between two evictions by Accept. The oldest of 4,096 connections thus has a second to send
+	// its token, and a full accept queue of idle ones delays a new connection by as much.
+	evictionInterval = 250 * time.Microsecond
+	// capacityPollInterval is how often a waiting Accept looks for closed and released connections.
+	capacityPollInterval = 5 * time.Millisecond
 )
 
 // anonymousListener limits the connections that have not shown a token. It makes room by closing one of them, because
-// a new connection that waited would let idle ones keep everybody out.
+// a new connection that waited for long would let idle ones keep everybody out.
 type anonymousListener struct {
 	*net.TCPListener
 	// maxByteCount limits what all of them have sent, of which the server buffers several copies.
@@ -26,6 +35,7 @@ type trackedConnection struct {
 	*net.TCPConn
 	listener   *anonymousListener
 	source     netip.Addr
+	acceptedAt time.Time
 	byteCount  int
 	isReleased bool
 }
@@ -36,12 +46,15 @@ func limitAnonymousConnections(listener net.Listener, maxConnectionCount, maxByt
 
 // Accept closes the oldest connection of the source that has the most, if there are too many.
 func (l *anonymousListener) Accept() (net.Conn, error) {
+	for l.isFullOfNewConnections() {
+		time.Sleep(capacityPollInterval)
+	}
 	socket, err := l.AcceptTCP()
 	if err != nil {
 		return nil, err
 	}
 	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
-	accepted := &trackedConnection{TCPConn: socket, listener: l, source: remote.AddrPort().Addr()}
+	accepted := &trackedConnection{TCPConn: socket, listener: l, source: remote.AddrPort().Addr(), acceptedAt: time.Now()}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connections = append(l.connections, accepted)
@@ -53,6 +66,13 @@ func (l *anonymousListener) Accept() (net.Conn, error) {
 		l.evictLargestLocked(func(c *trackedConnection) int { return sourceCounts[c.source] })
 	}
 	return accepted, nil
+}
+
+// isFullOfNewConnections reports whether a further connection would evict one that has had no time to send its request.
+func (l *anonymousListener) isFullOfNewConnections() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.connections) >= l.maxConnectionCount && time.Since(l.connections[0].acceptedAt) < time.Duration(l.maxConnectionCount)*evictionInterval
 }
 
 // evictLargestLocked closes the oldest of the connections with the highest result of getSize.

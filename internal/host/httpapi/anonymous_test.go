@@ -47,6 +47,27 @@ func TestIdleConnectionsDelayNoHealthCheck(t *testing.T) {
 	requireLiveness(t, server, dialServer(t, server), 0)
 }
 
+func TestBurstOfConnectionsEvictsNoNewOne(t *testing.T) {
+	socket, err := net.Listen("tcp", DefaultAddress)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	listener, startedAt := limitAnonymousConnections(socket, maxAnonymousConnections, 1).(*anonymousListener), time.Now()
+	acceptConnection := func() *trackedConnection {
+		dialServer(t, &Server{Endpoint: Endpoint{URL: socket.Addr().String()}})
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { accepted.Close() })
+		return accepted.(*trackedConnection)
+	}
+	oldest := acceptConnection()
+	for range maxAnonymousConnections - 1 {
+		listener.connections = append(listener.connections, &trackedConnection{source: oldest.source})
+	}
+	acceptConnection()
+	assert.True(t, oldest.isReleased)
+	assert.GreaterOrEqual(t, time.Since(startedAt), time.Second)
+}
+
 func TestUnfinishedRequestsWithoutTheTokenHoldLimitedMemory(t *testing.T) {
 	const connectionCount, headerSize = 24, maxHeaderSize * 9 / 10
 	server, err := Start(DefaultAddress, t.TempDir(), livenessRoutes, nil)

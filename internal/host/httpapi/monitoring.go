@@ -12,7 +12,8 @@ import (
 
 // Anyone who reaches the monitoring port may use it, so its costs are bounded.
 const (
-	maxMonitoringConnections = 64
+	// maxMonitoringConnections is the number of requests for one path that can be answered within the write timeout.
+	maxMonitoringConnections = int(2 * monitoringTimeout / minMonitoringInterval)
 	maxMonitoringHeaderSize  = 8 << 10
 	// monitoringTimeout closes a connection that sends no request, and ends a slow response.
 	monitoringTimeout = 10 * time.Second
