@@ -27,13 +27,13 @@ func (s *Supervisor) codeFormerSources(c *wire.Codec) {
 	wire.SliceFunc(c, &s.formerSources, ring.MaxCandidates, wire.Uint[admission.Source])
 }
 
-// attachSources pairs contacts with sources, which may be nil. A peer without one gets its registered address in a public network.
+// attachSources pairs contacts with sources, which may be nil. A peer without one gets its registered address.
 func (s *Supervisor) attachSources(contacts []*ring.Contact, sources []admission.Source) (candidates []admission.Candidate) {
 	for index, contact := range contacts {
 		candidate := admission.Candidate{Contact: contact}
 		if len(sources) == len(contacts) && sources[index] != 0 {
 			candidate.Source = sources[index]
-		} else if s.network.IsPublic() {
+		} else {
 			candidate.Source = s.findSource(contact.ID, nil)
 		}
 		candidates = append(candidates, candidate)

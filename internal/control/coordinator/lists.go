@@ -147,10 +147,10 @@ func (s *Supervisor) buildList(g *group) {
 	s.buildCount++
 	startedAt, isDue := s.env.Now(), s.isListDue(g)
 	s.drawForGroup(g, admission.CountListSamples(s.network.GroupSize), message.SampleForList, func(drawn sample) {
-		isShort := len(drawn.contacts) < g.config().Size()
+		isShort := drawn.countRegularPeers() < g.config().Size()
 		if probe := g.health.lastProbe; isShort && probe != nil && probe.lacksSurvivors() {
 			// The group is lost or cut off. Lists would only rotate a large ring onto the few peers that the supervisor reaches.
-			drawn.contacts = nil
+			drawn.contacts, drawn.spareCount = nil, 0
 		}
 		if isShort && len(drawn.contacts) > 0 && g.list == nil {
 			s.fetchFormerCandidates(g, func() { s.finishList(g, drawn, startedAt, isDue) })
@@ -167,7 +167,7 @@ func (s *Supervisor) finishList(g *group, drawn sample, startedAt time.Duration,
 	g.isBuilding = false
 	// A supervisor that misses most candidates while it reaches a quorum of the members is not cut off.
 	hasCollapsed := s.isCollapse(drawn.drawnCount, drawn.answerCount) && (isDue || g.silent == nil || !g.hasQuorum)
-	if !isDue && !hasCollapsed && !s.confirmsRenewal(g, len(drawn.contacts)) {
+	if !isDue && !hasCollapsed && !s.confirmsRenewal(g, drawn) {
 		g.discardedAt = s.env.Now()
 		return
 	}
@@ -196,14 +196,18 @@ func (s *Supervisor) scheduleNextList(g *group, startedAt time.Duration) {
 }
 
 func (s *Supervisor) signList(g *group, drawn sample) {
-	size := min(s.network.GroupSize, len(drawn.contacts))
+	regularCount := drawn.countRegularPeers()
+	size := min(s.network.GroupSize, regularCount)
 	number := g.firstListNumber
 	if number == 0 || number != g.config().ListNumber || !s.isOwnListNumber(number) {
 		number = s.allocateListNumber()
 	}
 	g.list = &ring.CandidateList{Prefix: g.prefix(), Number: number, Size: uint8(size), Resize: g.order}
-	g.candidates = admission.ArrangeCandidates(drawn.contacts, size)
-	g.listUsage = &listUsage{number: number, sample: g.candidates[:len(drawn.contacts)], sources: drawn.sources}
+	g.candidates = admission.ArrangeCandidates(drawn.contacts[:regularCount], size)
+	g.listUsage = &listUsage{number: number, sample: g.candidates[:regularCount], sources: drawn.sources, spareCount: drawn.spareCount}
+	if drawn.spareCount > 0 {
+		g.candidates, g.sample = append(g.candidates, drawn.contacts[regularCount:]...), drawn.contacts
+	}
 	g.rememberSources()
 	s.extendReserve(g)
 	if g.order == ring.ResizeNone && s.isSplitOverdue(g) {

@@ -29,8 +29,10 @@ type listUsage struct {
 	number uint64
 	// sample holds the distinct peers of the list, in random order. It is nil while the list is unknown.
 	sample []*ring.Contact
-	// sources holds the address of each. It is nil in a closed network, and for the list of another supervisor.
+	// sources holds the address of each. It is nil without public peers, and for the list of another supervisor.
 	sources []admission.Source
+	// spareCount is the number of spares at the end of sample.
+	spareCount int
 	// silent holds those that have not answered the latest check. It is nil unless that check has probed all of them.
 	silent map[identity.ID]bool
 	// hasQuorum is set if a quorum of the members has answered that check.
@@ -100,10 +102,12 @@ func (s *Supervisor) needsRenewal(g *group, countPeers func() admission.Registry
 	}
 }
 
-// confirmsRenewal reports whether a new sample of drawnCount peers bears out needsRenewal.
-func (s *Supervisor) confirmsRenewal(g *group, drawnCount int) bool {
+// confirmsRenewal reports whether the new sample drawn bears out needsRenewal.
+func (s *Supervisor) confirmsRenewal(g *group, drawn sample) bool {
 	runningCount, _ := s.countCandidates(g, admission.PeerCounts{})
-	return s.isListOversized(g, drawnCount) || s.isWorthRenewing(g, runningCount, drawnCount)
+	// A further address can take the place of a spare, so that the number of peers stays the same.
+	addsSlots := g.spareCount > 0 && min(drawn.countRegularPeers(), s.network.GroupSize) > max(len(g.sample)-g.spareCount, g.config().Size())
+	return addsSlots || s.isListOversized(g, len(drawn.contacts)) || s.isWorthRenewing(g, runningCount, len(drawn.contacts))
 }
 
 // checkCandidates probes a few peers of the list of g, and more while their answers suggest that it is short. The

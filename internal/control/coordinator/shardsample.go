@@ -19,7 +19,7 @@ const (
 	surplusDivisor = 16
 	// sampleTimeout covers the queue of a supplier's challenges, and their timeout.
 	sampleTimeout = 12 * time.Second
-	// sparePeersPerAddress are challenged beyond an address's equal share of the slots, because some may have left.
+	// sparePeersPerAddress are challenged beyond an address's quota, because some may have left.
 	sparePeersPerAddress = 3
 	// minDrawnWeightShare ends a sample that cannot be full. The last addresses would take many further rounds.
 	minDrawnWeightShare = 0.9
@@ -31,14 +31,19 @@ const (
 type sample struct {
 	// contacts answered their challenge. They are in the order drawn, whatever their latency.
 	contacts []*ring.Contact
-	// sources holds their addresses. It is nil in a closed network.
+	// sources holds their addresses. It is nil without public peers.
 	sources []admission.Source
+	// spareCount is the number of spares at the end of contacts.
+	spareCount int
 	// peerCount is the number of peers that have answered, before any limit on addresses.
 	peerCount int
-	// drawnCount and answerCount include the surplus. In a public network they are weights, so that the
+	// drawnCount and answerCount include the surplus. With public peers they are weights, so that the
 	// silent identities of one address count once.
 	drawnCount, answerCount int
 }
+
+// countRegularPeers returns the number of contacts before the spares.
+func (s sample) countRegularPeers() int { return len(s.contacts) - s.spareCount }
 
 // hasFailed reports whether most challenges have failed, after a large round with roundSize of them.
 func (s sample) hasFailed(roundSize int) bool {
@@ -60,10 +65,11 @@ func (s *Supervisor) drawForGroup(g *group, count int, purpose message.SamplePur
 		return
 	}
 	draw := &shardDraw{Supervisor: s, group: g, plan: plan, count: count, purpose: purpose, onDone: onDone}
-	if s.network.IsPublic() {
+	if s.hasPublicPeers() {
 		draw.maxPeersPerAddress = s.countRequiredSlots(g)
 		if g != nil {
-			draw.maxPeersPerAddress = int(math.Ceil(float64(draw.maxPeersPerAddress)/max(1, plan.counts.Weight))) + sparePeersPerAddress
+			share := int(math.Ceil(float64(ring.CandidatesPerSlot*draw.maxPeersPerAddress) / max(1, plan.counts.Weight)))
+			draw.maxPeersPerAddress = max(share, s.newQuota(g).CountMaxHeldSlots()) + sparePeersPerAddress
 		}
 	}
 	draw.startRound()
@@ -190,7 +196,8 @@ func (d *shardDraw) finishDraw() {
 		d.onDone(d.result)
 		return
 	}
-	d.applyQuota(d.group, d.drawn, d.count, func(selected []admission.Candidate) {
+	d.applyQuota(d.group, d.drawn, d.count, func(selected, spares []admission.Candidate) {
+		selected, d.result.spareCount = append(selected, spares...), len(spares)
 		d.result.contacts, d.result.sources = admission.ListContacts(selected), admission.ListSources(selected)
 		d.onDone(d.result)
 	})

@@ -15,6 +15,12 @@ import (
 // maxUsableLists bounds listing.usableLists for a group that uses none of them.
 const maxUsableLists = 8
 
+// hasPublicPeers reports whether samples need a quota, which limits only the peers on public addresses. The hosts in the network file
+// stand for the peers of other shards, but their names may resolve to private addresses here.
+func (s *Supervisor) hasPublicPeers() bool {
+	return s.registry.HasPublicAddress() || s.network.HasPublicHost()
+}
+
 // rememberSources adds the current list of g to usableLists.
 func (g *group) rememberSources() {
 	if g.sources != nil {
@@ -46,9 +52,9 @@ func (s *Supervisor) findSource(id identity.ID, origins table) admission.Source 
 }
 
 // findMemberSources returns the addresses of the members of config, which follows the configurations of origins. It
-// returns nil in a closed network.
+// returns nil without public peers.
 func (s *Supervisor) findMemberSources(config *ring.Config, origins table) map[identity.ID]admission.Source {
-	if !s.network.IsPublic() {
+	if !s.hasPublicPeers() {
 		return nil
 	}
 	sources := make(map[identity.ID]admission.Source, config.Size())
@@ -83,14 +89,20 @@ func (s *Supervisor) countRequiredSlots(g *group) int {
 	return min(slotCount, s.network.GroupSize)
 }
 
-// applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, to onDone.
-func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func([]admission.Candidate)) {
+// applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, and its spares to onDone.
+func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func(selected, spares []admission.Candidate)) {
 	hidden := s.newQuota(g).ListHiddenMembers(drawn)
 	s.findSilentPeers(admission.ListContacts(hidden), func(silent map[identity.ID]bool) {
 		// The group may have changed meanwhile.
 		running := slices.DeleteFunc(hidden, func(member admission.Candidate) bool {
 			return silent[member.Contact.ID] || g.config().FindSlot(member.Contact.ID) < 0
 		})
-		onDone(s.newQuota(g).Select(drawn, running, s.countRequiredSlots(g), maxCount))
+		quota, slotCount := s.newQuota(g), s.countRequiredSlots(g)
+		selected := quota.Select(drawn, running, slotCount, maxCount)
+		if g == nil || len(selected) == 0 {
+			onDone(selected, nil)
+		} else {
+			onDone(selected, quota.SelectSpares(drawn, running, slotCount, len(selected)))
+		}
 	})
 }

@@ -30,6 +30,7 @@ type address struct {
 	// subnet and block are nil for a local address.
 	subnet, block *usage
 	shard         ring.Shard
+	isPublic      bool
 }
 
 // usage counts what is registered inside one capped prefix.
@@ -50,9 +51,12 @@ type prefixKey uint64
 // Source identifies an address that has one sampling weight, or a subnet.
 type Source prefixKey
 
-// GetSource returns the address of e. A subnet over its cap has only MaxSubnetWeight sources, which its addresses share.
+// GetSource returns the address of e, or zero if that is not public. A subnet over its cap has only MaxSubnetWeight sources, which its addresses share.
 // Otherwise it would keep its full weight in a sample that has used up many other addresses.
 func (e *Entry) GetSource() Source {
+	if !e.address.isPublic {
+		return 0
+	}
 	prefix := e.address.prefix
 	if subnet := e.address.subnet; subnet != nil && subnet.addressCount > MaxSubnetWeight {
 		// Both families have 8 bits between the subnet and the address.
@@ -61,7 +65,7 @@ func (e *Entry) GetSource() Source {
 	return Source(prefix)
 }
 
-// getSubnet returns the capped subnet of the address s, or zero if s is local or zero.
+// getSubnet returns the capped subnet of the address s, or zero if s is zero.
 func (s Source) getSubnet() Source {
 	var octets [16]byte
 	binary.BigEndian.PutUint64(octets[:], uint64(s)&^math.MaxUint8)
@@ -69,7 +73,7 @@ func (s Source) getSubnet() Source {
 	if s&math.MaxUint8 == 32 {
 		ip = netip.AddrFrom4([4]byte(octets[:4]))
 	}
-	if ip.IsUnspecified() || isLocal(ip) {
+	if ip.IsUnspecified() {
 		return 0
 	}
 	return Source(getSubnetPrefix(ip))
@@ -111,7 +115,10 @@ func (r *Registry) acquireAddress(ip netip.Addr) *address {
 	prefix := getAddressPrefix(ip)
 	a := r.addressesByPrefix[prefix]
 	if a == nil {
-		a = &address{prefix: prefix, index: len(r.addresses), shard: r.selectShard(GetShardKey(ip))}
+		a = &address{prefix: prefix, index: len(r.addresses), shard: r.selectShard(GetShardKey(ip)), isPublic: ring.IsPublicAddress(ip.Unmap())}
+		if a.isPublic {
+			r.publicAddressCount++
+		}
 		if !isLocal(ip) {
 			a.subnet, a.block = r.acquireUsage(getSubnetPrefix(ip)), r.acquireUsage(getBlockPrefix(ip))
 		}
@@ -134,6 +141,9 @@ func (r *Registry) releaseAddress(a *address) {
 	r.addresses[len(r.addresses)-1].index = a.index
 	r.addresses = removeUnordered(r.addresses, a.index)
 	delete(r.addressesByPrefix, a.prefix)
+	if a.isPublic {
+		r.publicAddressCount--
+	}
 	if a.subnet == nil {
 		return
 	}
@@ -144,6 +154,9 @@ func (r *Registry) releaseAddress(a *address) {
 		}
 	}
 }
+
+// HasPublicAddress reports whether a peer is registered from a public address.
+func (r *Registry) HasPublicAddress() bool { return r.publicAddressCount > 0 }
 
 // countAddressEntries returns the entries that count against the limits of ip.
 func (r *Registry) countAddressEntries(ip netip.Addr) int {

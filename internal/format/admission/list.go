@@ -16,7 +16,7 @@ func CountListSamples(groupSize int) int {
 
 // ArrangeCandidates returns the ring.CandidateList.Candidates for slotCount slots. samples are
 // distinct, in the order drawn, and not empty. If they are fewer than a full list holds, slots
-// share candidates with each other and with the reserve, which has no duplicates.
+// share candidates with each other and with the reserve, which has no duplicates. Only then may spares follow the result.
 func ArrangeCandidates(samples []*ring.Contact, slotCount int) []*ring.Contact {
 	reserveSize := min(len(samples), CountReserveCandidates(slotCount))
 	candidates := make([]*ring.Contact, slotCount*ring.CandidatesPerSlot+reserveSize)

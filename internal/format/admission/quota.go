@@ -8,13 +8,14 @@ import (
 )
 
 // Weights only order a sample. Once it has used up the small addresses, all further peers would come from the large
-// ones, and so would each list's next members. So in a public network, an address gets one slot of a group, and a subnet
-// MaxSubnetWeight. Only a group that has more slots than that can fill gets more peers of each.
+// ones, and so would each list's next members. So a public address gets one slot of a group, and a subnet
+// MaxSubnetWeight. Only a group that has more slots than that can fill gets more peers of each. Further peers are spares, which
+// get only a vacant slot that nobody else can fill.
 
 // Candidate is a peer with the address that has made it eligible.
 type Candidate struct {
 	Contact *ring.Contact
-	// Source is zero if it is unknown. Such a peer counts as an address of its own.
+	// Source is zero if it is unknown or not public. Such a peer counts as an address of its own.
 	Source Source
 }
 
@@ -51,16 +52,17 @@ type Quota struct {
 	members       []Candidate
 	memberSources map[identity.ID]Source
 	isListed      map[identity.ID]bool
-	// listed counts the peers in the list, and seated those together with all other members.
-	listed, seated sourceCounts
+	// held counts the members, listed the peers in the list, and seated both.
+	held, listed, seated sourceCounts
 }
 
 // NewQuota returns the quota of an empty list for a group of members. A member counts against its address whether it
 // answers or not, or it would fall silent to make room for the next peer of that address.
 func NewQuota(members []Candidate) *Quota {
-	q := &Quota{members, map[identity.ID]Source{}, map[identity.ID]bool{}, sourceCounts{}, sourceCounts{}}
+	q := &Quota{members, map[identity.ID]Source{}, map[identity.ID]bool{}, sourceCounts{}, sourceCounts{}, sourceCounts{}}
 	for _, member := range members {
 		q.memberSources[member.Contact.ID] = member.Source
+		q.held.add(member.Source)
 		q.seated.add(member.Source)
 	}
 	return q
@@ -101,25 +103,76 @@ func (q *Quota) Select(drawn, runningMembers []Candidate, slotCount, maxCount in
 		membersBySource[member.Source] = append(membersBySource[member.Source], member)
 	}
 	maxPeersPerAddress := q.computeMaxPeersPerAddress(drawn, slotCount)
-	for peersPerAddress := 1; peersPerAddress <= maxPeersPerAddress; peersPerAddress++ {
+	for peersPerAddress := 1; peersPerAddress <= maxPeersPerAddress && len(selected) < slotCount; peersPerAddress++ {
+		limit := maxCount
+		if peersPerAddress > 1 {
+			// The other addresses must keep a majority, which can take a further slot.
+			limit = min(maxCount, max(slotCount, 2*peersPerAddress+1))
+		}
 		for _, candidate := range drawn {
 			for _, peer := range append(slices.Clip(membersBySource[candidate.Source]), candidate) {
-				if len(selected) < maxCount && q.Take(peer, peersPerAddress) {
+				if len(selected) < limit && q.Take(peer, peersPerAddress) {
 					selected = append(selected, peer)
 				}
 			}
 		}
-		maxCount = min(maxCount, slotCount)
 	}
 	return selected
 }
 
+// SelectSpares returns the further peers of drawn for a list that has listedCount, those of the addresses with the fewest first.
+// An address may have an equal share of two peers for each slot, or as many as it holds slots, so that it can replace its members.
+// Its silent members may still run, so with them it stays within that share or the fault limit, unless it is already beyond.
+func (q *Quota) SelectSpares(drawn, runningMembers []Candidate, slotCount, listedCount int) (spares []Candidate) {
+	maxCount := ring.CandidatesPerSlot*slotCount - listedCount
+	if maxCount <= 0 {
+		return nil
+	}
+	var candidates []Candidate
+	for _, peer := range slices.Concat(runningMembers, drawn) {
+		if _, isMember := q.memberSources[peer.Contact.ID]; !isMember {
+			candidates = append(candidates, peer)
+		} else if q.Take(peer, slotCount) {
+			spares = append(spares, peer)
+		}
+	}
+	share := q.computeShare(drawn, ring.CandidatesPerSlot*slotCount)
+	maxSeatedCount := max(share, computeFaultLimit(slotCount))
+	for peersPerAddress := 1; peersPerAddress <= ring.CandidatesPerSlot*slotCount; peersPerAddress++ {
+		for _, peer := range candidates {
+			heldCount := q.held[peer.Source]
+			isAllowed := q.listed[peer.Source] < max(share, heldCount) && (q.seated[peer.Source] < maxSeatedCount || heldCount > maxSeatedCount) &&
+				q.listed[peer.Source.getSubnet()] < max(share*MaxSubnetWeight, q.held[peer.Source.getSubnet()])
+			if isAllowed && len(spares) < maxCount && q.Take(peer, peersPerAddress) {
+				spares = append(spares, peer)
+			}
+		}
+	}
+	return spares
+}
+
+// CountMaxHeldSlots returns the most slots that one address holds.
+func (q *Quota) CountMaxHeldSlots() (maxCount int) {
+	for _, member := range q.members {
+		maxCount = max(maxCount, q.held[member.Source])
+	}
+	return maxCount
+}
+
 // computeMaxPeersPerAddress returns an equal share of slotCount, and one more to replace a failed member. That is within
-// the fault limit from 7 slots on. The members' addresses count too, so a partition does not raise it.
+// the fault limit from 7 slots on.
 func (q *Quota) computeMaxPeersPerAddress(drawn []Candidate, slotCount int) int {
+	return max(1, min(q.computeShare(drawn, slotCount), computeFaultLimit(slotCount)-1)) + 1
+}
+
+// computeShare divides peerCount among the addresses. Those of the members count too, so a partition does not raise it.
+func (q *Quota) computeShare(drawn []Candidate, peerCount int) int {
 	weight := max(1, CountWeight(ListSources(slices.Concat(q.members, drawn))))
-	faultLimit := (&ring.Config{Members: make([]ring.Member, slotCount)}).FaultLimit()
-	return max(1, min((slotCount+weight-1)/weight, faultLimit-1)) + 1
+	return (peerCount + weight - 1) / weight
+}
+
+func computeFaultLimit(slotCount int) int {
+	return (&ring.Config{Members: make([]ring.Member, slotCount)}).FaultLimit()
 }
 
 // ListSources returns the Source of each of candidates.

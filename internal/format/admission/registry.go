@@ -63,6 +63,8 @@ func (e *Entry) HasFreshAnswer(now time.Duration) bool {
 
 // Registry holds the leases of the online peers.
 type Registry struct {
+	publicAddressCount int
+
 	timing            ring.Timing
 	entriesByID       map[identity.ID]*Entry
 	addresses         []*address

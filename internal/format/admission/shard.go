@@ -78,11 +78,11 @@ func (r *Registry) DrawArrivals(shards []ring.Shard, horizon float64, random *ra
 	return arrivals
 }
 
-// LimitArrivals keeps the first maxCount arrivals of each address.
+// LimitArrivals keeps the first maxCount arrivals of each public address.
 func LimitArrivals(arrivals []Arrival, maxCount int) []Arrival {
 	counts := map[Source]int{}
 	return slices.DeleteFunc(arrivals, func(arrival Arrival) bool {
 		counts[arrival.GetSource()]++
-		return counts[arrival.GetSource()] > maxCount
+		return arrival.GetSource() != 0 && counts[arrival.GetSource()] > maxCount
 	})
 }

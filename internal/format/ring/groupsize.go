@@ -15,9 +15,13 @@ func IsPublicAddress(address netip.Addr) bool {
 
 // IsPublic reports whether anyone may be able to join. That includes a supervisor whose name has not resolved.
 func (n *Network) IsPublic() bool {
+	return n.HasPublicHost() || slices.ContainsFunc(n.ListSupervisors(), func(contact Contact) bool { return !contact.IsReachable() })
+}
+
+// HasPublicHost reports whether a supervisor or a bootstrap peer is known to have a public address.
+func (n *Network) HasPublicHost() bool {
 	hasPublicAddress := func(contact Contact) bool { return IsPublicAddress(contact.Address.Addr()) }
-	mayBePublic := func(contact Contact) bool { return !contact.IsReachable() || hasPublicAddress(contact) }
-	return slices.ContainsFunc(n.ListSupervisors(), mayBePublic) || slices.ContainsFunc(n.Bootstrap, hasPublicAddress)
+	return slices.ContainsFunc(n.ListSupervisors(), hasPublicAddress) || slices.ContainsFunc(n.Bootstrap, hasPublicAddress)
 }
 
 // GetMinSuccessorSize returns the fewest slots of a successor of current. A partition looks like the departure of all

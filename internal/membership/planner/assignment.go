@@ -45,6 +45,8 @@ type Assignment struct {
 
 	list     *ring.CandidateList
 	excluded map[identity.ID]bool
+	// regularPeers is set by isSpare.
+	regularPeers map[identity.ID]bool
 }
 
 // selectRelays completes the relays of the successor, whose members are final.
@@ -114,6 +116,9 @@ func (a *Assignment) replaceVacant(vacant ring.Slots, endingTermCount, replaceme
 			return
 		}
 		member, found := a.takeReplacement(slot, endingTermCount)
+		if !found {
+			member, found = a.takeSpare()
+		}
 		if found {
 			a.Next.Members[slot], a.replaced = member, a.replaced.With(slot)
 			a.Next.ReplacementCount++
@@ -170,14 +175,28 @@ func (a *Assignment) shrink(minSize int) {
 // countKnownPeers returns the number of peers that the supervisor has sampled, or that hold a filled slot. It exceeds the size
 // of a short list that comes from another side of a partition.
 func (a *Assignment) countKnownPeers() int {
-	known := map[identity.ID]bool{}
-	for _, candidate := range a.list.Candidates[:a.list.ReserveStart()] {
-		known[candidate.ID] = true
-	}
+	known := a.collectSlotCandidates()
 	for slot := range (a.Next.AllSlots() &^ a.Unfilled).All() {
 		known[a.Next.Members[slot].ID] = true
 	}
 	return len(known)
+}
+
+func (a *Assignment) collectSlotCandidates() map[identity.ID]bool {
+	ids := make(map[identity.ID]bool, a.list.ReserveStart())
+	for _, candidate := range a.list.Candidates[:a.list.ReserveStart()] {
+		ids[candidate.ID] = true
+	}
+	return ids
+}
+
+// isSpare reports whether the candidate at index may only fill a vacancy that no other can. If the slots share candidates, they
+// have the whole sample. The other peers of the reserve are then beyond the quota of their address, or from earlier lists.
+func (a *Assignment) isSpare(index int) bool {
+	if a.regularPeers == nil {
+		a.regularPeers = a.collectSlotCandidates()
+	}
+	return len(a.regularPeers) < a.list.ReserveStart() && !a.regularPeers[a.list.Candidates[index].ID]
 }
 
 // removeUnfilled deletes unfilled slots, the last first, until the group has minSize.
@@ -194,7 +213,9 @@ func (a *Assignment) removeUnfilled(minSize int) {
 func (a *Assignment) TakeSpareCandidates(count int) []uint16 {
 	chosenCount := len(a.Chosen)
 	for range count {
-		a.takeFromReserve()
+		if _, found := a.takeFromReserve(); !found {
+			a.takeSpare()
+		}
 	}
 	return a.Chosen[chosenCount:]
 }
@@ -233,7 +254,24 @@ func (a *Assignment) takeFromReserve() (ring.Member, bool) {
 	return ring.Member{}, false
 }
 
+// takeSpare returns the first available candidate of the reserve, spares included.
+func (a *Assignment) takeSpare() (ring.Member, bool) {
+	for index := a.list.ReserveStart(); index < len(a.list.Candidates); index++ {
+		if member, taken := a.takeAny(index); taken {
+			return member, true
+		}
+	}
+	return ring.Member{}, false
+}
+
 func (a *Assignment) take(index int) (ring.Member, bool) {
+	if a.isSpare(index) {
+		return ring.Member{}, false
+	}
+	return a.takeAny(index)
+}
+
+func (a *Assignment) takeAny(index int) (ring.Member, bool) {
 	candidate := a.list.Candidates[index]
 	if a.excluded[candidate.ID] {
 		return ring.Member{}, false

@@ -107,3 +107,16 @@ func TestListBeforeAnOverdueSplitEndsTwiceTheTerms(t *testing.T) {
 	list.Resize = ring.ResizePrepare
 	require.Len(t, assignSlots(buildGroup(64), list, &message.Proposal{}, 21).Chosen, 8)
 }
+
+func TestSpareGetsOnlyAVacancyThatNoOtherCandidateFills(t *testing.T) {
+	config, list := buildGroup(4), buildList(11, 4, 2)
+	for index := range list.ReserveStart() {
+		list.Candidates[index].ID = config.Members[index%4].ID
+	}
+	require.Empty(t, assignSlots(config, list, &message.Proposal{}, 4).Chosen, "a term ends only for a regular candidate")
+
+	spare, regular := list.Candidates[8].ID, list.Candidates[9].ID
+	list.Number, list.Candidates[0].ID = config.ListNumber, regular
+	next := assignSlots(config, list, &message.Proposal{Vacant: 0b0110}, 4).Next
+	require.Equal(t, []identity.ID{regular, spare}, []identity.ID{next.Members[1].ID, next.Members[2].ID})
+}

@@ -71,6 +71,9 @@ func (n *smallNetwork) drawList() *ring.CandidateList {
 	for _, candidate := range admission.ArrangeCandidates(contacts, int(list.Size)) {
 		list.Candidates = append(list.Candidates, *candidate)
 	}
+	for _, spare := range quota.SelectSpares(drawn, running, n.config.Size(), len(contacts)) {
+		list.Candidates = append(list.Candidates, *spare.Contact)
+	}
 	return list
 }
 

@@ -1,0 +1,86 @@
+package coordinator_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
+)
+
+// listRunningMembers returns the members of the latest configuration that the supervisor knows, without stopped.
+func listRunningMembers(c *cluster.Cluster, stopped []*cluster.Peer) []*cluster.Peer {
+	return slices.DeleteFunc(c.ListMembers(c.Supervisor.Proofs()[0].Config()), func(peer *cluster.Peer) bool { return slices.Contains(stopped, peer) })
+}
+
+func TestAddressesAboveTheirShareReplaceTheirOwnMembers(t *testing.T) {
+	// The group forms on 16 addresses, and its peers then move to two.
+	c := startPublicRing(t, cluster.Options{PeerCount: 16, GroupSize: 16})
+	c.MakeAddress = makeSharedAddress(2)
+	cluster.CrashPeers(c.Peers)
+	c.RestartPeers(c.Peers)
+	c.RunFor(2 * time.Minute)
+	c.RestartSupervisor()
+	c.RunFor(10 * time.Minute)
+	for _, old := range slices.Clone(c.Peers) {
+		c.AddPeers(1)
+		c.StopPeers([]*cluster.Peer{old})
+		c.RunFor(2 * time.Minute)
+	}
+	require.Equal(t, 16, c.WaitUntilHealthy(5 * time.Minute)[0].Size())
+	c.RequireAllSaved()
+}
+
+func TestSecondPeersOfAddressesFillVacanciesWithoutTheSupervisor(t *testing.T) {
+	c := startPublicRing(t, cluster.Options{PeerCount: 32, GroupSize: 16, MakeAddress: makeSharedAddress(16)})
+	c.RunFor(2 * time.Minute)
+	members := listRunningMembers(c, nil)
+	c.SupervisorHost.Kill()
+	for index := range 9 {
+		c.StopPeers(members[index : index+1])
+		c.RunFor(2 * time.Minute)
+	}
+	c.WriteAll()
+	c.RequireAllSaved()
+}
+
+func TestRemainingServersFillTheSlotsOfLostOnes(t *testing.T) {
+	for name, test := range map[string]struct{ serverCount, genesisPeers, lostCount int }{"full group": {5, 40, 2}, "group from four peers": {3, 4, 1}} {
+		t.Run(name, func(t *testing.T) {
+			makeAddress := makeSharedAddress(test.serverCount)
+			c := startPublicRing(t, cluster.Options{PeerCount: test.genesisPeers, GroupSize: 22, MakeAddress: makeAddress})
+			c.AddPeers(40 - test.genesisPeers)
+			c.RunFor(3 * time.Minute)
+			var stopped []*cluster.Peer
+			for range test.lostCount {
+				servers, largest := map[netip.Addr][]*cluster.Peer{}, netip.Addr{}
+				for _, peer := range listRunningMembers(c, stopped) {
+					address := makeAddress(2 + peer.Index).Addr()
+					if servers[address] = append(servers[address], peer); len(servers[address]) > len(servers[largest]) {
+						largest = address
+					}
+				}
+				lost := slices.DeleteFunc(slices.Clone(c.Peers), func(peer *cluster.Peer) bool { return makeAddress(2+peer.Index).Addr() != largest })
+				c.StopPeers(lost)
+				stopped = append(stopped, lost...)
+				c.WaitUntilHealthy(5*time.Minute, func(configs []*ring.Config) bool { return cluster.CountMembers(configs[0], stopped) == 0 })
+			}
+			c.RequireAllSaved()
+		})
+	}
+}
+
+func TestQuotaAppliesToPublicPeersOfASupervisorWithAPrivateAddress(t *testing.T) {
+	c := startPublicRing(t, cluster.Options{PeerCount: 12, GroupSize: 10, MakeAddress: func(index int) netip.AddrPort {
+		if index == 0 {
+			return netip.MustParseAddrPort("10.0.0.2:4000")
+		}
+		return makeOwnAddress(index)
+	}})
+	colluders := addPeersOnOneAddress(c, 20)
+	observeConfigs(c, 10*time.Minute, func(config *ring.Config) { require.LessOrEqual(t, cluster.CountMembers(config, colluders), 1) })
+}
