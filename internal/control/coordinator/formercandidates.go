@@ -117,7 +117,7 @@ func (s *Supervisor) extendReserve(g *group) {
 		quota.Take(listed, ring.MaxGroupSize)
 	}
 	for _, former := range s.listFormerCandidates() {
-		if quota.Take(former, 1) {
+		if len(g.candidates) < ring.MaxCandidates && quota.Take(former, 1) {
 			g.candidates = append(g.candidates, former.Contact)
 		}
 	}

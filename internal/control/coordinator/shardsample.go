@@ -197,7 +197,13 @@ func (d *shardDraw) finishDraw() {
 		return
 	}
 	d.applyQuota(d.group, d.drawn, d.count, func(selected, spares []admission.Candidate) {
-		selected, d.result.spareCount = append(selected, spares...), len(spares)
+		switch {
+		case d.group != nil:
+			selected, d.result.spareCount = append(selected, spares...), len(spares)
+		case d.purpose == message.SampleForReset:
+			// The new group must be as large as the one that it replaces.
+			selected = append(selected, spares[:min(len(spares), max(0, d.countRequiredSlots(nil)-len(selected)))]...)
+		}
 		d.result.contacts, d.result.sources = admission.ListContacts(selected), admission.ListSources(selected)
 		d.onDone(d.result)
 	})

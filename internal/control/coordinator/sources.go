@@ -99,7 +99,7 @@ func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount 
 		})
 		quota, slotCount := s.newQuota(g), s.countRequiredSlots(g)
 		selected := quota.Select(drawn, running, slotCount, maxCount)
-		if g == nil || len(selected) == 0 {
+		if len(selected) == 0 {
 			onDone(selected, nil)
 		} else {
 			onDone(selected, quota.SelectSpares(drawn, running, slotCount, len(selected)))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
 )
@@ -17,15 +18,27 @@ func listRunningMembers(c *cluster.Cluster, stopped []*cluster.Peer) []*cluster.
 	return slices.DeleteFunc(c.ListMembers(c.Supervisor.Proofs()[0].Config()), func(peer *cluster.Peer) bool { return slices.Contains(stopped, peer) })
 }
 
-func TestAddressesAboveTheirShareReplaceTheirOwnMembers(t *testing.T) {
-	// The group forms on 16 addresses, and its peers then move to two.
-	c := startPublicRing(t, cluster.Options{PeerCount: 16, GroupSize: 16})
+// startFullGroupOnTwoAddresses returns a group as the last release forms it. This one forms on 16 addresses, and its peers then move.
+func startFullGroupOnTwoAddresses(t *testing.T) *cluster.Cluster {
+	c := startPublicRing(t, cluster.Options{PeerCount: 16, GroupSize: 16, RootKey: cluster.RootKey.ID()})
 	c.MakeAddress = makeSharedAddress(2)
 	cluster.CrashPeers(c.Peers)
 	c.RestartPeers(c.Peers)
 	c.RunFor(2 * time.Minute)
 	c.RestartSupervisor()
 	c.RunFor(10 * time.Minute)
+	return c
+}
+
+func TestResetReplacesAFullGroupOnTwoAddresses(t *testing.T) {
+	c := startFullGroupOnTwoAddresses(t)
+	c.Reset(nil, keyspace.Prefix{}, 0)
+	require.Equal(t, 16, c.WaitUntilHealthy(5 * time.Minute)[0].Size())
+	c.RequireAllSaved()
+}
+
+func TestAddressesAboveTheirShareReplaceTheirOwnMembers(t *testing.T) {
+	c := startFullGroupOnTwoAddresses(t)
 	for _, old := range slices.Clone(c.Peers) {
 		c.AddPeers(1)
 		c.StopPeers([]*cluster.Peer{old})

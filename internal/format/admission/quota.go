@@ -106,8 +106,11 @@ func (q *Quota) Select(drawn, runningMembers []Candidate, slotCount, maxCount in
 	for peersPerAddress := 1; peersPerAddress <= maxPeersPerAddress && len(selected) < slotCount; peersPerAddress++ {
 		limit := maxCount
 		if peersPerAddress > 1 {
-			// The other addresses must keep a majority, which can take a further slot.
-			limit = min(maxCount, max(slotCount, 2*peersPerAddress+1))
+			limit = min(maxCount, slotCount)
+			if 2*peersPerAddress == slotCount {
+				// An address would hold half of the slots. With a further one, the others keep a majority.
+				limit = min(maxCount, slotCount+1)
+			}
 		}
 		for _, candidate := range drawn {
 			for _, peer := range append(slices.Clip(membersBySource[candidate.Source]), candidate) {
@@ -122,7 +125,6 @@ func (q *Quota) Select(drawn, runningMembers []Candidate, slotCount, maxCount in
 
 // SelectSpares returns the further peers of drawn for a list that has listedCount, those of the addresses with the fewest first.
 // An address may have an equal share of two peers for each slot, or as many as it holds slots, so that it can replace its members.
-// Its silent members may still run, so with them it stays within that share or the fault limit, unless it is already beyond.
 func (q *Quota) SelectSpares(drawn, runningMembers []Candidate, slotCount, listedCount int) (spares []Candidate) {
 	maxCount := ring.CandidatesPerSlot*slotCount - listedCount
 	if maxCount <= 0 {
@@ -137,18 +139,36 @@ func (q *Quota) SelectSpares(drawn, runningMembers []Candidate, slotCount, liste
 		}
 	}
 	share := q.computeShare(drawn, ring.CandidatesPerSlot*slotCount)
-	maxSeatedCount := max(share, computeFaultLimit(slotCount))
-	for peersPerAddress := 1; peersPerAddress <= ring.CandidatesPerSlot*slotCount; peersPerAddress++ {
+	excessBudget := q.computeExcessBudget(share, slotCount)
+	for peersPerAddress := 1; peersPerAddress <= ring.CandidatesPerSlot*slotCount && len(spares) < maxCount; peersPerAddress++ {
 		for _, peer := range candidates {
-			heldCount := q.held[peer.Source]
-			isAllowed := q.listed[peer.Source] < max(share, heldCount) && (q.seated[peer.Source] < maxSeatedCount || heldCount > maxSeatedCount) &&
+			heldCount, isExcess := q.held[peer.Source], q.seated[peer.Source] >= share
+			isAllowed := q.listed[peer.Source] < max(share, heldCount) && (!isExcess || heldCount >= share && excessBudget > 0) &&
 				q.listed[peer.Source.getSubnet()] < max(share*MaxSubnetWeight, q.held[peer.Source.getSubnet()])
 			if isAllowed && len(spares) < maxCount && q.Take(peer, peersPerAddress) {
 				spares = append(spares, peer)
+				if isExcess {
+					excessBudget--
+				}
 			}
 		}
 	}
 	return spares
+}
+
+// computeExcessBudget returns the number of spares for the addresses that hold share slots or more. Their silent members may still
+// run, so a spare may add a slot. Together they stay within the fault limit, unless the group already depends on them.
+func (q *Quota) computeExcessBudget(share, slotCount int) int {
+	budget := computeFaultLimit(slotCount)
+	for _, member := range q.members {
+		if q.held[member.Source] >= share {
+			budget--
+		}
+	}
+	if budget < 0 {
+		return slotCount
+	}
+	return budget
 }
 
 // CountMaxHeldSlots returns the most slots that one address holds.

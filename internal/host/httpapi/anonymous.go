@@ -9,13 +9,8 @@ import (
 	"time"
 )
 
-const (
-	// evictionInterval is the mean time between two evictions by Accept. The oldest of 4,096 connections thus has a second to send
-	// its token, and a full accept queue of idle ones delays a new connection by as much.
-	evictionInterval = 250 * time.Microsecond
-	// capacityPollInterval is how often a waiting Accept looks for closed and released connections.
-	capacityPollInterval = 5 * time.Millisecond
-)
+// capacityPollInterval is how often a waiting Accept looks for closed and released connections.
+const capacityPollInterval = 5 * time.Millisecond
 
 // anonymousListener limits the connections that have not shown a token. It makes room by closing one of them, because
 // a new connection that waited for long would let idle ones keep everybody out.
@@ -23,6 +18,8 @@ type anonymousListener struct {
 	*net.TCPListener
 	// maxByteCount limits what all of them have sent, of which the server buffers several copies.
 	maxConnectionCount, maxByteCount int
+	// minAge is the age that the oldest connection must have before Accept evicts any.
+	minAge time.Duration
 
 	mutex sync.Mutex
 	// connections holds the oldest first.
@@ -40,8 +37,8 @@ type trackedConnection struct {
 	isReleased bool
 }
 
-func limitAnonymousConnections(listener net.Listener, maxConnectionCount, maxByteCount int) net.Listener {
-	return &anonymousListener{TCPListener: listener.(*net.TCPListener), maxConnectionCount: maxConnectionCount, maxByteCount: maxByteCount}
+func limitAnonymousConnections(listener net.Listener, maxConnectionCount, maxByteCount int, minAge time.Duration) net.Listener {
+	return &anonymousListener{TCPListener: listener.(*net.TCPListener), maxConnectionCount: maxConnectionCount, maxByteCount: maxByteCount, minAge: minAge}
 }
 
 // Accept closes the oldest connection of the source that has the most, if there are too many.
@@ -72,7 +69,7 @@ func (l *anonymousListener) Accept() (net.Conn, error) {
 func (l *anonymousListener) isFullOfNewConnections() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.connections) >= l.maxConnectionCount && time.Since(l.connections[0].acceptedAt) < time.Duration(l.maxConnectionCount)*evictionInterval
+	return len(l.connections) >= l.maxConnectionCount && time.Since(l.connections[0].acceptedAt) < l.minAge
 }
 
 // evictLargestLocked closes the oldest of the connections with the highest result of getSize.

@@ -51,7 +51,8 @@ func TestBurstOfConnectionsEvictsNoNewOne(t *testing.T) {
 	socket, err := net.Listen("tcp", DefaultAddress)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
-	listener, startedAt := limitAnonymousConnections(socket, maxAnonymousConnections, 1).(*anonymousListener), time.Now()
+	const minAge = 500 * time.Millisecond
+	listener, startedAt := limitAnonymousConnections(socket, 1, 1, minAge), time.Now()
 	acceptConnection := func() *trackedConnection {
 		dialServer(t, &Server{Endpoint: Endpoint{URL: socket.Addr().String()}})
 		accepted, err := listener.Accept()
@@ -60,12 +61,9 @@ func TestBurstOfConnectionsEvictsNoNewOne(t *testing.T) {
 		return accepted.(*trackedConnection)
 	}
 	oldest := acceptConnection()
-	for range maxAnonymousConnections - 1 {
-		listener.connections = append(listener.connections, &trackedConnection{source: oldest.source})
-	}
 	acceptConnection()
 	assert.True(t, oldest.isReleased)
-	assert.GreaterOrEqual(t, time.Since(startedAt), time.Second)
+	assert.GreaterOrEqual(t, time.Since(startedAt), minAge)
 }
 
 func TestUnfinishedRequestsWithoutTheTokenHoldLimitedMemory(t *testing.T) {

@@ -41,7 +41,7 @@ func StartMonitoring(address string, routes []Route, logger *slog.Logger) (*Serv
 	}
 	// An idle connection would hold one of the few that are allowed.
 	server.SetKeepAlivesEnabled(false)
-	limited := limitAnonymousConnections(listener, maxMonitoringConnections, maxMonitoringConnections*maxMonitoringHeaderSize)
+	limited := limitAnonymousConnections(listener, maxMonitoringConnections, maxMonitoringConnections*maxMonitoringHeaderSize, 0)
 	go func() {
 		if err := server.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("metrics are no longer served", "error", err)

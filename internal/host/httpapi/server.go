@@ -42,6 +42,8 @@ const (
 	// Any local program can connect, so the connections that have not sent the token yet share these limits.
 	maxAnonymousConnections = 4096
 	maxAnonymousBytes       = 8 * maxHeaderSize
+	// minAnonymousAge lets a program open a burst of connections before it sends on them.
+	minAnonymousAge = 5 * time.Second
 )
 
 // Endpoint is the location and the credential of a running API.
@@ -87,7 +89,8 @@ func Start(address, dataDirectory string, routes []Route, logger *slog.Logger) (
 	}
 	server.RegisterOnShutdown(cancelRequests)
 	go func() {
-		if err := server.Serve(limitAnonymousConnections(listener, maxAnonymousConnections, maxAnonymousBytes)); !errors.Is(err, http.ErrServerClosed) {
+		limited := limitAnonymousConnections(listener, maxAnonymousConnections, maxAnonymousBytes, minAnonymousAge)
+		if err := server.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("API stopped", "error", err)
 		}
 	}()
