@@ -32,7 +32,18 @@ learned a reset from the peers, since a further one may have replaced those too.
 **Tests.** `TestSupervisorFromAnOutdatedFileLetsNoReplacedQuorumWrite`, `TestRunningGroupOrAResetOfOneRangeConfirmsARestoredSupervisor` and
 `TestResetFromAnOutdatedNetworkFileKeepsTheEarlierResets`.
 
-## What stays open
+## The fix of T10 is incomplete
+
+A model tester lost a saved write on real processes after the fix, in 2 of 2 runs with groups of four. A whole group W is cut off and keeps running, while the members of a group R are down.
+The operator rolls R back with `--members-gone`, and the new group saves a value. All peers that know the reset then fail, and the supervisor is restored from the earlier backup where W reaches it.
+R's old members start, and save a write 31 s later (local timing). It is lost when the others return. If W was down instead of cut off, the write is refused.
+
+**Cause,** from reading. `checkConfirmation` asks any writable group, and its answer confirms the whole ring. Leases that a group has renewed by itself show only that *it* was not replaced.
+`spec/fence.pml` has one group, so it could not show that. Dropping the assumption that a new store has the newest network file was wrong, and the guarantees have it again.
+
+**Next to try,** as the tester suggests; untested. Let a group's leases confirm only its own range, so that the supervisor grants leases for each group separately. Give the model a second group first.
+
+## What else stays open
 
 In each case, every running process and every file that one reads is identical to those of a history without the reset, in which the product must act.
 

@@ -5,7 +5,7 @@ Two records with one number could both get 200. Two tests required the first.
 
 **Cause.** With that option, any higher version counted as a concurrent write. That is true only of a number that the next-sequence call has just returned, and nothing checked it.
 
-**Fix.** A client remembers the numbers that it has issued. One is fresh for a minute, and for the first record that uses it; a second record fails with `ErrSuperseded`.
+**Fix.** A client remembers the numbers that it has issued. One is fresh for a minute, and for the first record that uses it; a second record at that client fails with `ErrSuperseded`.
 Any other number takes the strict path of `Publish`. `spec/register.pml` violates the order with `WEAK_TRUST_ANY_SEQUENCE`.
 
 **Rejected on paper.** The strict path for all signed records needs no state, but overlapping puts of two JavaScript clients would then end with unknown outcomes. A MAC in the number would work across peers, but the number has only about 12 free bits.
@@ -23,3 +23,15 @@ It now holds for those whatever option they carry, and so for every number that 
 
 **Tests.** `TestSignedPutSucceedsBelowAHigherWriteOnlyWithAFreshSequence`, `TestSignedPutsWithOneSequenceAreNeverBothSaved` and `TestConditionalRecordWithoutAFreshSequenceFailsBelowAPromise` failed before the fix.
 `TestSignedPutFailsOnlyBesideARevocation` now uses fresh numbers, and the HTTP test of signed records expects 409 for its stale one.
+
+## The fix is incomplete
+
+Two records with one number can still both get 200. A model tester took a number from peer A, saved x with it through peer B, and sent y with it to A with `if_newer=succeed`.
+On real processes, y got 200 in 60 of 60 trials, and 14 of 30 checked reads still returned x. The same steps at one peer give 409.
+
+**Cause,** from reading. `claimSequences` knows only the records that its own client has written, so the number is still fresh at A, and x passes for a concurrent write.
+The application breaks the manual's rule that each number serves one record, and P9 excuses the result, since y counts as a put. But the client does not enforce that rule across peers,
+so dropping it from the assumptions was wrong. The guarantees have it again.
+
+**Next to try;** untested, and the tester suggested no fix. Refuse a put that finds another record with exactly its sequence number. That would also fail the rare tie of two fresh numbers,
+and would miss a tie that a third, higher write has covered.
