@@ -16,7 +16,7 @@ import (
 )
 
 // open completes the paths of e and reads the network file, with the newer update and resets that the supervisor has received,
-// or that the root key has signed. Each machine has its own copy of the file, and signing an outdated one would bring revoked keys back.
+// or the update that the root key has signed. Each machine has its own copy of the file, and signing an outdated one would bring revoked keys back.
 func (e *NetworkEditor) open() (_ *netfile.File, err error) {
 	e.DataDirectory, err = fileio.ResolvePath(e.DataDirectory)
 	if err != nil {
@@ -60,18 +60,27 @@ func (e *NetworkEditor) save(file *netfile.File) error {
 // write writes the signed file, and its copy beside the root key, which may be the only source of it on an offline machine.
 func (e *NetworkEditor) write(file *netfile.File) error {
 	err := file.Write(e.NetworkFile)
-	if err == nil && file.Root != nil {
-		file.WriteSignedCopy(e.RootKeyFile)
+	if err != nil || file.Root == nil {
+		return err
 	}
-	return err
+	network, err := file.ParseNetwork()
+	if err != nil {
+		return err
+	}
+	signedCopy := *file
+	if _, signed, _ := netfile.ReadSignedCopy(e.RootKeyFile, network.ID); signed != nil && !network.Resets.Includes(signed.Resets) {
+		signedCopy.SetResets(signed.Resets)
+	}
+	signedCopy.WriteSignedCopy(e.RootKeyFile)
+	return nil
 }
 
-// applySignedCopy updates network from the copy beside the root key, if that is newer.
+// applySignedCopy updates network from the copy beside the root key, if that is newer. It leaves out the resets,
+// which may be those of a rehearsal, and would seal ranges that serve.
 func (e *NetworkEditor) applySignedCopy(network *ring.Network) error {
 	_, signed, err := netfile.ReadSignedCopy(e.RootKeyFile, network.ID)
 	if signed != nil {
 		network.ApplyUpdate(signed.Update)
-		_, _ = network.ApplyResets(signed.Resets) // Only a reset can end a conflict of two lists.
 	}
 	return err
 }

@@ -121,3 +121,28 @@ func TestConcurrentEditsAllTakeEffect(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, file.ExtraSupervisors, editCount)
 }
+
+func TestEditPublishesNoResetOfARehearsal(t *testing.T) {
+	f := createKeyFiles(t)
+	rehearsal, err := netfile.Read(f.NetworkFile)
+	require.NoError(t, err)
+	network, err := rehearsal.ParseNetwork()
+	require.NoError(t, err)
+	rootKeyPath := filepath.Join(f.DataDirectory, supervisor.RootKeyFileName)
+	rootKey, err := keyfile.Load(rootKeyPath)
+	require.NoError(t, err)
+	resets, err := network.Resets.Append(network.ID, rootKey, rootKey.ID(), []ring.ResetRange{{}}, time.Now())
+	require.NoError(t, err)
+	rehearsal.SetResets(resets)
+	rehearsal.WriteSignedCopy(rootKeyPath)
+
+	require.NoError(t, f.UpdateHosts("", nil))
+	edited, err := netfile.Read(f.NetworkFile)
+	require.NoError(t, err)
+	require.Nil(t, edited.Resets)
+	// The reset may also be real, so the copy keeps it for the next one.
+	_, signed, err := netfile.ReadSignedCopy(rootKeyPath, network.ID)
+	require.NoError(t, err)
+	require.Equal(t, edited.Root.Revision, signed.Revision)
+	require.True(t, signed.Resets.Includes(resets))
+}

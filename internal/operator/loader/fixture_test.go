@@ -43,8 +43,10 @@ var (
 type operator struct {
 	*cluster.Cluster
 
-	file      ring.Network
-	workspace loader.MemoryWorkspace
+	file ring.Network
+	// signedResets is the list in the copy beside the root key.
+	signedResets *ring.ResetList
+	workspace    loader.MemoryWorkspace
 	// onEvent, if set, runs at each step, and after each write of the workspace or of the network file.
 	onEvent   func(event string)
 	hostIndex int
@@ -101,8 +103,9 @@ func (o *operator) startReset(request loader.Request) {
 	network, client := o.startHost(key)
 	loader.Start(loader.Options{
 		Request: request, Env: o.host, Network: network, Node: client, LoaderKey: key, RootKey: cluster.RootKey, Workspace: o,
-		SaveResets: func(list *ring.ResetList) error { return o.save("write file", func() { o.file.Resets = list }) },
-		OnProgress: func(p loader.Progress) { o.emitEvent(string(p.Step)) },
+		SignedResets: o.signedResets,
+		SaveResets:   func(list *ring.ResetList) error { return o.save("write file", func() { o.file.Resets = list }) },
+		OnProgress:   func(p loader.Progress) { o.emitEvent(string(p.Step)) },
 	}, func(results []loader.Result, err error) {
 		require.False(o.T, o.isDone, "onDone runs twice")
 		o.isDone, o.results, o.err = o.host.IsRunning(), results, err

@@ -56,7 +56,7 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 			l.Network.Bootstrap,
 			l.Node.Router.SampleContacts(sampledPeerCount),
 		)
-		lists, remainingCount := []*ring.ResetList{l.plan.resets, conflictingList, l.SignedResets}, len(contacts)
+		lists, remainingCount := []*ring.ResetList{l.plan.resets, conflictingList}, len(contacts)
 		var supervisorErrs []error
 		for index, contact := range contacts {
 			l.fetchList(contact, func(list *ring.ResetList, err error) {
@@ -74,11 +74,34 @@ func (l *loader) fetchResets(onDone func(known *ring.ResetList, conflicting []ke
 				case len(supervisorErrs) > 0 && l.MembersGone:
 					l.finish(fmt.Errorf("%w; %s", errors.Join(supervisorErrs...), missingSupervisorHint))
 				default:
-					onDone(mergeLists(append(lists, l.Network.Resets)))
+					lists = append(lists, l.Network.Resets)
+					if err := l.checkSignedResets(lists); err != nil {
+						l.finish(err)
+						return
+					}
+					onDone(mergeLists(append(lists, l.SignedResets)))
 				}
 			})
 		}
 	})
+}
+
+// checkSignedResets refuses a reset in SignedResets that is in none of lists, unless the request replaces its ranges anyway.
+// Everyone who knew it may be gone, but it may also be that of a rehearsal, and publishing it would seal ranges that serve.
+func (l *loader) checkSignedResets(lists []*ring.ResetList) error {
+	for _, signed := range l.SignedResets.GetResets() {
+		if slices.ContainsFunc(lists, func(list *ring.ResetList) bool { return list.Contains(signed.Number) }) {
+			continue
+		}
+		for _, listed := range signed.Ranges {
+			if !listed.Prefix.IsCoveredBy(l.Prefixes) || !l.AcceptRollback && !l.DiscardRecords {
+				return fmt.Errorf("%w: the root key has signed reset %d of range %s, which neither the network file nor the running network has. "+
+					"If that was a rehearsal, delete the .signed.toml file beside the key. Otherwise use that file as the network file, "+
+					"or name the range with --members-gone and --accept-rollback", ErrNotPermitted, signed.Number, listed.Prefix)
+			}
+		}
+	}
+	return nil
 }
 
 // fetchList passes the verified list of contact, or nil, to onDone.
