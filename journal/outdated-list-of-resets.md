@@ -43,6 +43,8 @@ R's old members start, and save a write 31 s later (local timing). It is lost wh
 
 **Next to try,** as the tester suggests; untested. Let a group's leases confirm only its own range, so that the supervisor grants leases for each group separately. Give the model a second group first.
 
+**Test.** `TestKnownBugGroupThatMissedAResetConfirmsAnOutdatedSupervisor` is an expected failure, with the tester's control.
+
 ## What else stays open
 
 In each case, every running process and every file that one reads is identical to those of a history without the reset, in which the product must act.

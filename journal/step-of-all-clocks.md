@@ -46,3 +46,6 @@ One run with 30 peers in four groups lost nothing either.
 - `MayBePruned` accepts an erased copy by `HasPassed`, which uses the latest measurement, and after the correction by the claims of a majority. An erased copy has the same version, so it is not repaired. Rotation then removes the last holders.
 
 **Next to try,** as the tester suggests; untested. Seed `earlier` for idle peers, use the held cutoff in `HasPassed`, and fetch the value of an erased record that is live again.
+
+**Test.** `TestKnownBugRotationDuringAStepOfAllClocksErasesLiveValues` is an expected failure, with a control. The loss depends on how many members rotate:
+a first version, with 28 peers and a group of 7, showed it with two of three seeds. The test has 40 peers and a group of 4.

@@ -35,3 +35,5 @@ so dropping it from the assumptions was wrong. The guarantees have it again.
 
 **Next to try;** untested, and the tester suggested no fix. Refuse a put that finds another record with exactly its sequence number. That would also fail the rare tie of two fresh numbers,
 and would miss a tie that a third, higher write has covered.
+
+**Test.** `TestKnownBugSequenceThatWasUsedThroughAnotherClientIsStillFresh` is an expected failure.

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 var signedPutOptions = lookup.WriteOptions{AllowsNewer: true}
@@ -66,6 +67,21 @@ func TestSignedPutsWithOneSequenceAreNeverBothSaved(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The second record has the lower hash, so no read returns it.
+func TestKnownBugSequenceThatWasUsedThroughAnotherClientIsStillFresh(t *testing.T) {
+	c := static.New(t)
+	proof := c.StartGroup("*", 1, c.AddMembers(4))
+	issuer, other := c.AddReader(proof), c.AddReader(proof)
+	signed := signNext(c, issuer, "pointer")
+	tied := []*record.Record{signed, c.Sign(record.Record{Name: "pointer", Sequence: signed.Sequence})}
+	slices.SortFunc(tied, compareVersions)
+	require.NoError(t, writeWith(c, other, signedPutOptions, tied[1]))
+	err := writeWith(c, issuer, signedPutOptions, tied[0])
+	knownbug.ExpectFailure(t, "both records were saved", func(t require.TestingT) {
+		require.Error(t, err, "both records were saved")
+	}, func() { c.RequireRecord(issuer, tied[1]) })
 }
 
 // A publication with the same sequence and a higher hash has stored its promise after the fence.

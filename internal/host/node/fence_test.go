@@ -61,7 +61,12 @@ func startResettableGroup(t *testing.T, groupSize int, adjust ...func(*ring.Timi
 // resetAndStopOthers resets the only range while the peers in gone are silent, and opens it as soon as the fence
 // allows. It then stops every process that knows the reset, so that nobody can tell those peers.
 func (n *testNetwork) resetAndStopOthers(stopped []*testPeer) (others []*testPeer) {
-	loader := n.SignReset(nil, keyspace.Prefix{}, 1)
+	return n.resetRangeAndStopOthers(keyspace.Prefix{}, stopped)
+}
+
+// resetRangeAndStopOthers is resetAndStopOthers for the range of prefix.
+func (n *testNetwork) resetRangeAndStopOthers(prefix keyspace.Prefix, stopped []*testPeer) (others []*testPeer) {
+	loader := n.SignReset(nil, prefix, 1)
 	loader.Publish()
 	deadline := n.Now() + n.Parameters.Timing.GetFenceWait()
 	require.Zero(n.T, loader.Seal())
