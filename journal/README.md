@@ -273,12 +273,15 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [A stranger set a peer's upload rate and timeouts (N32)](calls-back-to-strangers.md)
 - [N33, J10: an edit of an outdated network file reinstated a revoked key](edit-of-an-outdated-network-file.md)
 - [N34: a restore created a group below `min_group_size`](reset-below-minimum-size.md)
+- [Peers on routed private addresses were unreachable after the fix of N35](routed-private-peers.md)
 - [Strangers withdrew addresses, filled gateways and named loopback ports (N35)](mappings-streams-and-addresses-of-strangers.md)
+- [A burst of honest connections was closed after the fix of N36](burst-of-api-connections.md)
 - [Connections without a token took memory and delayed health checks (N36)](connections-without-a-token.md)
 - [A recovery exhausted its list, and then neither wrote nor ordered (N42)](recovery-exhausts-its-list.md)
 - [An unusable list blocked the next one for 3 minutes (N43)](unused-list-delays-the-next.md)
 - [A restarted supervisor signed no list for 12 hours in a ring with many slots for each peer (N44)](refill-of-a-deep-ring.md)
 - [N46: a merged group has no candidate list (open)](merged-group-without-a-list.md)
+- [N47 to N50, N52, N54, N58, N66: open bugs of long copies, links and health](open-copy-and-link-bugs.md)
 - [N51: a plain reset sealed a range, and could not finish](reset-seals-and-fails.md)
 - [N55: `ReceiveEntries` never drained a backlog that outlasted its deadline](receive-never-acknowledged.md)
 - [N56: an inbox listing congested the downlink with its own repetitions](listing-flooded-its-downlink.md)
@@ -302,8 +305,11 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [Restored virtual machines (T3, T11, T22, J8): open](virtual-machine-generation.md)
 - [T3: why a bare majority cannot tolerate 21 colluders](why-43-of-64.md)
 - [Never shrinking a group loses ranges (T5, T12, T21; open)](never-shrinking-groups.md)
+- [T9: a replaced group saved writes that were lost](writes-of-a-replaced-group.md)
+- [T10 and T15: an outdated network file undid a reset](outdated-list-of-resets.md)
 - [T12, T21: the campaign counts a shrunk group as an open bug](campaign-counts-shrunk-groups.md)
 - [A signed put with a stale sequence was reported as saved (T13, T31)](unchecked-fresh-sequence.md)
+- [T15: the reset of a rehearsal sealed the real network](rehearsal-sealed-production.md)
 - [Wrong clocks of a majority erased live values at once (T16)](step-of-all-clocks.md)
 - [A paused put replaces a live value by an expired one (T17, J6): open](paused-put.md)
 - [T20, T21, T24: the campaign excused too much, and its seeds depended on the build](campaign-excuses-real-survivors.md)
@@ -326,6 +332,8 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [Notifications amplified towards the relays that a subscriber names](notifications-amplify.md)
 - [One `CreateInbox` took effect twice](create-inbox-applied-twice.md)
 - [One address took all subscriptions of a member](subscriptions-of-one-address.md)
+- [Open bugs of recoveries and merges](open-recovery-bugs.md)
+- [The quota of an address let groups die beside running peers](quota-starves-groups.md)
 - [The state of an old reset made a restore load nothing](reset-leftover-state.md)
 - [Two JavaScript calls mishandled a peer that stops](javascript-and-a-stopped-peer.md)
 - [What anybody can make a process do](unauthenticated-input.md)
