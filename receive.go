@@ -65,27 +65,29 @@ func handleEntries(ctx context.Context, entries []Entry, handle func(Entry) erro
 }
 
 // acknowledgeInBatches passes the IDs from handled to acknowledge in each interval, and when handled is closed.
+// After an interval without an acknowledgement, the next ID is passed at once.
 func acknowledgeInBatches(handled <-chan EntryID, interval time.Duration, acknowledge func([]EntryID) error) error {
 	var running errgroup.Group
 	running.SetLimit(maxRunningAcknowledgements)
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	var waiting []EntryID
+	isDue := false
 	for {
 		select {
 		case <-ticker.C:
-			if batch := waiting; len(batch) > 0 && running.TryGo(func() error { return acknowledge(batch) }) {
-				waiting = nil
-			}
+			isDue = true
 		case id, isOpen := <-handled:
-			if isOpen {
-				waiting = append(waiting, id)
-				continue
+			if !isOpen {
+				if len(waiting) > 0 {
+					running.Go(func() error { return acknowledge(waiting) })
+				}
+				return running.Wait()
 			}
-			if len(waiting) > 0 {
-				running.Go(func() error { return acknowledge(waiting) })
-			}
-			return running.Wait()
+			waiting = append(waiting, id)
+		}
+		if batch := waiting; isDue && len(batch) > 0 && running.TryGo(func() error { return acknowledge(batch) }) {
+			waiting, isDue = nil, false
 		}
 	}
 }

@@ -73,3 +73,24 @@ func TestCallsWithADeadlineDrainABacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestHandlerThatEndsInTheLastIntervalIsAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		handle := func(Entry) error {
+			time.Sleep(9200 * time.Millisecond)
+			return nil
+		}
+		var acknowledged []EntryID
+		err := handleEntries(ctx, []Entry{{ID: EntryID{1}}, {ID: EntryID{2}}}, handle, func(ids []EntryID) error {
+			time.Sleep(300 * time.Millisecond)
+			if ctx.Err() == nil {
+				acknowledged = append(acknowledged, ids...)
+			}
+			return ctx.Err()
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, []EntryID{{1}}, acknowledged)
+	})
+}

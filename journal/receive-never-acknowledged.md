@@ -10,3 +10,20 @@ A last acknowledgement after the deadline would repeat fewer entries, but a set 
 **Cost.** The entries of about the last second before a deadline are handled again. Each acknowledgement lists the inbox. In JavaScript, `timeoutMs` now covers the handlers too, as documented.
 
 **Tests.** `TestReceiveEntriesAcknowledgesWhileItsHandlerRuns`, `TestCallsWithADeadlineDrainABacklog`, and JavaScript's "drains a backlog that outlasts the timeout or the signal of each call".
+
+## A regression of that fix: synchronous and slow handlers
+
+**Found by** a model tester. With a synchronous JavaScript handler of 1 s and `timeoutMs: 5000`, each call handled the same entries and removed none. Without a timeout, handlers of 2 s made the call fail.
+In both languages, a first handler that ended in the last interval before the deadline (9.2 s of 10 s) was never acknowledged.
+
+**Cause.** An acknowledgement got one turn of the event loop for each handler, and needs many, so it timed out before it was sent. Its IDs were then dropped. And an acknowledgement started only on a tick, the next of which was the deadline.
+
+**Fix.** An overdue acknowledgement starts as soon as a handler ends, in both languages. In JavaScript, the next handler waits for it, for at most half an interval: an unbounded wait would stop the handlers during a rotation.
+The IDs of a failed acknowledgement join the next one, and only a failure after the last handler is reported.
+
+**Cost.** JavaScript's handlers pause for each acknowledgement, at most 0.5 s in each second.
+
+**Not changed.** If one handler and its acknowledgement do not fit into the timeout (6 s of 5 s), each call reports the timeout and removes nothing, because a set timeout covers the whole call.
+
+**Tests.** `TestHandlerThatEndsInTheLastIntervalIsAcknowledged` and `clients/js/test/receive.test.js`, both in virtual time. All four cases failed before the fix.
+The tester's script and its control pass, and handlers of 4.8 s of 5 s and 9.2 s of 10 s remove one entry in each call.

@@ -24,19 +24,29 @@ export async function runReceive({ list, handle, acknowledge }: ReceiveSteps, de
     return (error as PollenError)?.entries ?? [];
   });
   const [handled, running] = [[] as string[], new Set<Promise<unknown>>()];
+  const intervalMs = Math.min(ACKNOWLEDGEMENT_INTERVAL_MS, deadline.isDefault ? Infinity : deadline.getRemainingMs() / 4);
+  let dueAtMs = performance.now() + intervalMs;
+  let handlerPause: Promise<void> | undefined;
   const startAcknowledgement = () => {
-    if (handled.length === 0) return;
-    const attempt: Promise<unknown> = acknowledge(handled.splice(0), deadline.getOptions())
-      .catch((error) => errors.push(error))
+    if (handled.length === 0 || running.size >= MAX_RUNNING_ACKNOWLEDGEMENTS) return;
+    const ids = handled.splice(0);
+    const attempt: Promise<unknown> = acknowledge(ids, deadline.getOptions())
+      .catch(() => handled.push(...ids))
       .finally(() => running.delete(attempt));
     running.add(attempt);
+    dueAtMs = performance.now() + intervalMs;
+    handlerPause = waitAtMost(attempt, intervalMs / 2);
   };
-  const intervalMs = Math.min(ACKNOWLEDGEMENT_INTERVAL_MS, deadline.isDefault ? Infinity : deadline.getRemainingMs() / 4);
-  const timer = setInterval(() => running.size < MAX_RUNNING_ACKNOWLEDGEMENTS && startAcknowledgement(), intervalMs);
+  const acknowledgeRemaining = async () => {
+    if (handled.length > 0) await acknowledge(handled.splice(0), deadline.getOptions()).catch((error) => errors.push(error));
+  };
+  const timer = setInterval(startAcknowledgement, intervalMs);
   try {
     for (const entry of entries) {
-      // The timer and the requests must also run between synchronous handlers.
+      // A synchronous handler blocks the timers and the requests, and an acknowledgement needs many turns of the event loop.
       await setImmediate();
+      if (performance.now() >= dueAtMs) startAcknowledgement();
+      await handlerPause;
       if (!deadline.isDefault || deadline.signal?.aborted) deadline.throwIfEnded("the handlers of the entries");
       const { id } = entry;
       try {
@@ -50,10 +60,21 @@ export async function runReceive({ list, handle, acknowledge }: ReceiveSteps, de
     errors.push(error);
   }
   clearInterval(timer);
-  startAcknowledgement();
-  await Promise.all(running);
+  // The second call repeats the running acknowledgements that fail.
+  await Promise.all([acknowledgeRemaining(), Promise.all(running).then(acknowledgeRemaining)]);
   deadline.signal?.throwIfAborted();
   if (errors.length > 0) throw errors[0];
+}
+
+/** Resolves when step has settled, or after timeoutMs. */
+function waitAtMost(step: Promise<unknown>, timeoutMs: number): Promise<void> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, timeoutMs);
+    void step.finally(() => {
+      clearTimeout(timer);
+      resolve();
+    });
+  });
 }
 
 /** Leaves time for the entries of an incomplete listing, unless it has none. */
