@@ -306,6 +306,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [T3: why a bare majority cannot tolerate 21 colluders](why-43-of-64.md)
 - [Never shrinking a group loses ranges (T5, T12, T21; open)](never-shrinking-groups.md)
 - [T9: a replaced group saved writes that were lost](writes-of-a-replaced-group.md)
+- [T9: the write-back retired the restored entries of an inbox](write-back-retired-restored-entries.md)
 - [T10 and T15: an outdated network file undid a reset](outdated-list-of-resets.md)
 - [T12, T21: the campaign counts a shrunk group as an open bug](campaign-counts-shrunk-groups.md)
 - [A signed put with a stale sequence was reported as saved (T13, T31)](unchecked-fresh-sequence.md)

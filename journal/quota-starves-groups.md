@@ -40,3 +40,9 @@ A list of a network with under 128 addresses is longer, and takes more challenge
 It passes the fault limit only once fewer than 43 other peers hold slots. Vacancies also remain if only few addresses have further peers: 47 members beside 21 peers of one carrier address.
 
 **Tests.** `coordinator/spares_test.go` and `TestSpareGetsOnlyAVacancyThatNoOtherCandidateFills` fail without the fix. `admission/quota_test.go` has the two failures of our first version.
+
+## Still open: a group that moves to a few servers
+
+A further model tester let 29 of 32 single addresses leave beside five servers with seven peers each. Each server stayed at 3 slots, and the range stopped with 18 members. 078f0318 keeps that group.
+`computeShare` counts the addresses of dead members, which remain members because of that share. The next thing to try is to leave out the members that a quorum has reported as failed, up to the fault limit for each address.
+That changes a safety rule, and was not attempted. `TestKnownBugServersDoNotReplaceManyDepartedAddresses` shows it.

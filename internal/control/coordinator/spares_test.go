@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // listRunningMembers returns the members of the latest configuration that the supervisor knows, without stopped.
@@ -96,4 +97,29 @@ func TestQuotaAppliesToPublicPeersOfASupervisorWithAPrivateAddress(t *testing.T)
 	}})
 	colluders := addPeersOnOneAddress(c, 20)
 	observeConfigs(c, 10*time.Minute, func(config *ring.Config) { require.LessOrEqual(t, cluster.CountMembers(config, colluders), 1) })
+}
+
+// The addresses of the departed members still count, so the servers' shares stay small.
+func TestKnownBugServersDoNotReplaceManyDepartedAddresses(t *testing.T) {
+	const groupSize, serverCount = 22, 3
+	c := startPublicRing(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, MakeAddress: func(index int) netip.AddrPort {
+		if index < 2+groupSize {
+			return makeOwnAddress(index)
+		}
+		return netip.AddrPortFrom(makeOwnAddress(1000+index%serverCount).Addr(), uint16(4000+index))
+	}})
+	departing := slices.Clone(c.Peers[2:])
+	c.AddPeers(7 * serverCount)
+	c.RunFor(3 * time.Minute)
+	for _, peer := range departing {
+		c.StopPeers([]*cluster.Peer{peer})
+		c.RunFor(15 * time.Second)
+	}
+	c.RunFor(2 * time.Minute)
+	err := c.Get(cluster.BuildName(0)).Err
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) }, func() {
+		c.RestartPeers(departing)
+		c.WaitUntilHealthy(10 * time.Minute)
+		c.RequireAllSaved()
+	})
 }

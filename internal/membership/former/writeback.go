@@ -17,7 +17,7 @@ import (
 const (
 	// writeBackBatchSize is the number of records between two comparisons, which show what other members have written meanwhile.
 	writeBackBatchSize = 128
-	// maxRefusalCount gives a second attempt to a record that has preceded the control record of its account or inbox.
+	// maxRefusalCount gives a second attempt to a record that has preceded the control record of its account.
 	maxRefusalCount = 2
 )
 
@@ -79,7 +79,8 @@ func (s *Sealed) selectLackingRecords(
 		if err != nil {
 			return records, false
 		}
-		if r.Role == record.RoleRecord && r.IsValidIn(current.GetEras()) {
+		// Members refuse the entries of an earlier era, so an inbox's later floor would only retire the restored ones.
+		if r.Role == record.RoleRecord && !r.IsInInbox() && r.IsValidIn(current.GetEras()) {
 			records = append(records, r)
 		}
 		if len(records) == writeBackBatchSize {

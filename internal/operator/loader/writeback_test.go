@@ -45,3 +45,20 @@ func TestSurvivorThatMissedARollbackReturnsOnlyWhatWasNotWrittenAgain(t *testing
 	o.RunFor(10 * time.Minute)
 	o.RequireAllSaved()
 }
+
+// The returning member has a later floor, and copies of the entries that no member of the new era would accept.
+func TestSurvivorThatMissedARollbackRetiresNoRestoredEntry(t *testing.T) {
+	slowtest.Skip(t)
+	o := startOperator(t, 6*groupSize, 0, shortenHeartbeat)
+	owner := o.startClient(0)
+	owner.setCapacity(8)
+	owner.appendEntry("restored")
+	members := o.rollBack(func() {
+		for rotation := range uint16(4) {
+			owner.setCapacity(9 + rotation)
+		}
+	})
+	o.RestartPeers(members[:1])
+	o.RunFor(10 * time.Minute)
+	o.startClient(1).requireEntries("restored")
+}
