@@ -314,6 +314,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [Wrong clocks of a majority erased live values at once (T16)](step-of-all-clocks.md)
 - [A paused put replaces a live value by an expired one (T17, J6): open](paused-put.md)
 - [T20, T21, T24: the campaign excused too much, and its seeds depended on the build](campaign-excuses-real-survivors.md)
+- [T23: the production promise check after the fixes of lost data](production-check-after-the-fixes.md)
 - [T27: the storm's upload test passed or failed by chance](storm-upload-test-by-chance.md)
 - [C4: `revoke` ignored the account of `put` and `delete`](revoke-with-an-account-setting.md)
 - [C5 and C6: "self" named different things in JavaScript's account calls](javascript-account-self.md)
