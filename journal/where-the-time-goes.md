@@ -192,3 +192,8 @@ Each machine logs the p99 of its own operations, writes included, for every 30 s
 
 Cheaper reads cannot bring that tenth out of saturation, since it has 10% left before the copies begin. The next design to try is to give no slot to a peer whose processor is saturated.
 An attacker who overloads honest peers could then shape the sample, so it needs the placement model first.
+
+## Where a datagram waits on a saturated machine
+
+The question for a short run with 13,500 peers on 271 machines, before any change: a model puts the queue of a saturated machine into its network stack, but no real run has measured it, and one machine has no such stack.
+Is the wait there or in the scheduler, which signal of a process shows it, and what do the traces of the slow lookups contain? 271 is the smallest size at which the machines' network behaves as in a large cluster.

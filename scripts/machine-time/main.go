@@ -2,7 +2,7 @@
 
 // Command machine-time shows where the machines of a scenario run spend their time.
 //
-// Start "sample" on each machine beside pollen-testnet run, with the same --start. Collect one
+// Start "sample" on each machine beside pollen-testnet run, with the same --start, --hosts and --index. Collect one
 // directory for each machine but the first, with those samples as samples.jsonl and the runner's
 // standard error as run.log, and pass them to "summarize". It needs no report, so it also explains a
 // run that was ended early.

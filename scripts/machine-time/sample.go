@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"pollen.example/pollen/internal/testnet/shard"
 )
 
 // ticksPerSecond is the unit of the times in /proc/PID/stat.
@@ -34,15 +37,39 @@ type sample struct {
 	Sent, Dropped float64
 	// VerifyMicroseconds is not cumulative: it is the time of one signature check, as a measure of the processor's speed.
 	VerifyMicroseconds float64
+	// RoundTrips has those of the probes since the previous sample, and TimerDelays how late each probe was sent, in ms.
+	// A round trip includes one wait of this program for the core, which TimerDelays shows by itself.
+	RoundTrips, TimerDelays []int64 `json:",omitempty"`
 }
 
 type sampleCommand struct {
 	Start    time.Time     `required:"" help:"Start time of the run."`
 	Interval time.Duration `default:"10s" help:"Time between two samples."`
 	Duration time.Duration `default:"1h" help:"Time after which the command exits."`
+	Hosts    string        `and:"probes" placeholder:"FILE" help:"Host list of the run. With it, the machines probe each other on the UDP ports of that list."`
+	Index    int           `and:"probes" placeholder:"I" help:"Index of this machine in the list."`
+}
+
+// startProbes returns nil without a host list.
+func (c *sampleCommand) startProbes() (*prober, error) {
+	if c.Hosts == "" {
+		return nil, nil
+	}
+	hosts, err := shard.LoadHosts(context.Background(), c.Hosts)
+	if err != nil {
+		return nil, err
+	}
+	if c.Index < 0 || c.Index >= len(hosts) {
+		return nil, fmt.Errorf("--index is %d, expected 0 to %d", c.Index, len(hosts)-1)
+	}
+	return startProber(hosts, c.Index)
 }
 
 func (c *sampleCommand) Run() error {
+	probes, err := c.startProbes()
+	if err != nil {
+		return err
+	}
 	output := json.NewEncoder(os.Stdout)
 	for at := max(0, time.Since(c.Start).Truncate(c.Interval)); at <= c.Duration; at += c.Interval {
 		time.Sleep(time.Until(c.Start.Add(at)))
@@ -51,6 +78,9 @@ func (c *sampleCommand) Run() error {
 			return fmt.Errorf("read counters: %w", err)
 		}
 		s.VerifyMicroseconds = measureVerification()
+		if probes != nil {
+			s.RoundTrips, s.TimerDelays = probes.takeMeasurements()
+		}
 		if err := output.Encode(s); err != nil {
 			return err
 		}

@@ -72,7 +72,7 @@ func writeTable(output io.Writer, machines []*machine, rowSeconds float64) {
 	for _, column := range columns {
 		fmt.Fprintf(output, " %s |", column.name)
 	}
-	fmt.Fprintf(output, "\n|---|---|%s\n", strings.Repeat("--:|", 2+len(columns)))
+	fmt.Fprintf(output, " Probes, p50; p90; p99, ms | Timer delay, the same |\n|---|---|%s\n", strings.Repeat("--:|", 4+len(columns)))
 	for _, phase := range phases {
 		writePhase(output, phase.name, machines, phase.start, phase.end)
 	}
@@ -143,5 +143,25 @@ func writeRow(output io.Writer, label string, machines []*machine, from, to floa
 	for _, column := range columns {
 		fmt.Fprintf(output, " %.0f |", computeMean(func(m *machine) float64 { return m.computeRate(column.read, from, to) }))
 	}
-	fmt.Fprintln(output)
+	fmt.Fprintf(output, " %s | %s |\n",
+		formatQuantiles(machines, from, to, func(s *sample) []int64 { return s.RoundTrips }),
+		formatQuantiles(machines, from, to, func(s *sample) []int64 { return s.TimerDelays }))
+}
+
+// formatQuantiles pools the values of all samples between two times. The result is empty without any.
+func formatQuantiles(machines []*machine, from, to float64, read func(*sample) []int64) string {
+	var values []float64
+	for _, m := range machines {
+		for index := range m.samples {
+			if s := &m.samples[index]; s.At > from && s.At <= to {
+				for _, value := range read(s) {
+					values = append(values, float64(value))
+				}
+			}
+		}
+	}
+	if len(values) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.0f; %.0f; %.0f", findQuantile(values, 50), findQuantile(values, 90), findQuantile(values, 99))
 }
