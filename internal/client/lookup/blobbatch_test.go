@@ -10,11 +10,10 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
-// An entry returns 8 full blobs of a batch, and starts no round for the others, which wait for a timeout.
-func TestKnownBugBatchOfFullBlobsWaitsForATimeout(t *testing.T) {
+// An entry returns at most 8 full blobs, and starts no round for the others, so a larger batch would wait for a timeout.
+func TestConcurrentReadsOfFullBlobsWaitForNoTimeout(t *testing.T) {
 	const blobCount = 24
 	c := static.New(t)
 	members := c.AddMembers(16)
@@ -39,5 +38,5 @@ func TestKnownBugBatchOfFullBlobsWaitsForATimeout(t *testing.T) {
 		}
 		return c.Now() - startedAt
 	}
-	knownbug.ExpectMiss(t, "duration of one batch", measureReads(blobCount), measureReads(8), 2*time.Second)
+	require.LessOrEqual(t, measureReads(blobCount), measureReads(8))
 }

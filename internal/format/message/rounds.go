@@ -29,6 +29,8 @@ func init() {
 
 // Limits and sizes of shared rounds.
 const (
+	// MaxReplyValueBytes limits the values in one ReadAck.
+	MaxReplyValueBytes = 32 << 10
 	// MaxReadKeys limits the keys of one read, MaxRoundReads the reads of one round, and MaxReadEntries the entries of one read.
 	MaxReadKeys    = 24
 	MaxRoundReads  = 24
