@@ -40,3 +40,18 @@ func TestNetworkStackDelaysPacketsAndDropsItsExcess(t *testing.T) {
 	assert.Equal(t, 1024, forwardedCount)
 	assert.Equal(t, 2023*time.Microsecond, lastAt, "the packets share one wake-up")
 }
+
+func TestHypervisorWithholdsItsShareOfABusyCore(t *testing.T) {
+	network := virtual.New(1)
+	core := network.AddCore()
+	core.SetCosts(virtual.Costs{Receive: 10 * time.Millisecond})
+	core.StealTime(90, 100, 1)
+	host := network.AddHost("host", virtual.MakeAddress(0))
+	host.SetCore(core)
+	host.SetReceiver(func(netip.AddrPort, []byte) {})
+	for range 10_000 {
+		host.Receive(virtual.MakeAddress(1), nil)
+	}
+	network.RunFor(time.Hour)
+	assert.InDelta(t, 0.3, 1-100/core.BusyTime().Seconds(), 0.03)
+}
