@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
@@ -60,7 +61,34 @@ func (b *Batch) AddProof(signer ID, message []byte, context byte, proof Proof) {
 	}
 	derivedKey, err := signer.deriveProofKey(message, proof.Point)
 	b.hasInvalidPoint = b.hasInvalidPoint || err != nil
+	if err == nil {
+		proofKeys.Add(signer.hashProofKeyInput(message, proof.Point), derivedKey)
+	}
 	b.pending = append(b.pending, signedMessage{derivedKey, statement, proof.Signature, digest})
+}
+
+// proofKeys holds recent results of deriveProofKey, by hashProofKeyInput. A signature usually follows its proof.
+var proofKeys, _ = lru.New[[sha256.Size]byte, ID](1024)
+
+func (id ID) hashProofKeyInput(message []byte, point [32]byte) [sha256.Size]byte {
+	return sha256.Sum256(append(append(append(make([]byte, 0, 512), point[:]...), id[:]...), message...))
+}
+
+// matchesProofKey reports whether R + h·A is known from a proof, and is the public key of S. Then S·B = R + h·A, so the
+// signature is valid, at a third of the cost of a verification. False says nothing about it.
+func (id ID) matchesProofKey(message []byte, signature Signature) bool {
+	input := id.hashProofKeyInput(message, [32]byte(signature[:32]))
+	derivedKey, isKnown := proofKeys.Peek(input)
+	if !isKnown {
+		return false
+	}
+	proofKeys.Remove(input)
+	secret, err := scalar.NewFromCanonicalBytes(signature[32:])
+	if err != nil {
+		return false
+	}
+	publicKey := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
+	return ID(*curve.NewCompressedEdwardsY().SetEdwardsPoint(publicKey)) == derivedKey
 }
 
 func (id ID) buildStatement(message []byte, point [32]byte, context byte) []byte {

@@ -108,3 +108,36 @@ func TestProofsOfOneSignatureShareNoNonce(t *testing.T) {
 	}
 	require.Len(t, commitments, 8)
 }
+
+func TestProofChangesNoVerdictOnALaterSignature(t *testing.T) {
+	key, nonce := deriveScalar([]byte("key")), deriveScalar([]byte("nonce"))
+	for index, torsion := range smallOrderEncodings {
+		message := fmt.Append(nil, t.Name(), index)
+		signer, point := identity.ID(encodePoint(t, key, smallOrderEncodings[0])), encodePoint(t, nonce, torsion)
+		secret := deriveScalar(point, signer[:], message)
+		valid := identity.Signature(slices.Concat(point, secret.MultiplyAdd(secret, key, nonce).Bytes()))
+		negated := identity.Signature(slices.Concat(point, new(edwards25519.Scalar).Negate(secret).Bytes()))
+		unreduced := valid
+		unreduced[63] |= 0x80
+		for batchSize, signature := range []identity.Signature{negated, unreduced, valid} {
+			require.True(t, isProvable(signer, message, valid, batchSize))
+			require.False(t, signer.Verify(append(message, 0), valid), "torsion %s", torsion)
+			require.Equal(t, signature == valid, signer.Verify(message, signature), "torsion %s", torsion)
+		}
+	}
+}
+
+func BenchmarkVerifyProofAndSignature(b *testing.B) {
+	key := identity.NewKey(identity.Seed{1})
+	for index := 0; b.Loop(); index++ {
+		b.StopTimer()
+		message := fmt.Append(nil, index)
+		signature := key.Sign(message)
+		proof, err := key.ID().ProveSignature(message, signature, 1, 0)
+		require.NoError(b, err)
+		b.StartTimer()
+		var batch identity.Batch
+		batch.AddProof(key.ID(), message, 1, proof)
+		require.True(b, batch.Verify() && key.ID().Verify(message, signature))
+	}
+}

@@ -52,7 +52,11 @@ type signedMessage struct {
 func (b *Batch) Add(signer ID, message []byte, signature Signature) {
 	input := make([]byte, 0, 512)
 	digest := sha256.Sum256(append(append(append(input, signer[:]...), signature[:]...), message...))
-	if !verified.Contains(digest) {
+	switch {
+	case verified.Contains(digest):
+	case signer.matchesProofKey(message, signature):
+		verified.Add(digest, struct{}{})
+	default:
 		b.pending = append(b.pending, signedMessage{signer, message, signature, digest})
 	}
 }
