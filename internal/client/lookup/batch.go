@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/network/transport"
 )
 
 // recordOverhead bounds the encoded size of a record without its name and value. A promise has promiseOverhead more.
@@ -18,7 +19,16 @@ const recordOverhead, promiseOverhead, certificateSize = 128, 64, 133
 // cannot pass message.MaxBatchSize on to its group before the client replaces it.
 const maxQuerySize = record.MaxValueSize + record.MaxNameSize + recordOverhead
 
-// batch prepares and sends records of a writeJob. It splits until they lie in one range and fit into one query.
+// selectQueryLimit returns the size limit for the queries of j to the range of prefix. Each query costs every member a commit.
+func (j *writeJob) selectQueryLimit(prefix keyspace.Prefix) int {
+	if j.hasFastQuorum[prefix] && j.client.transport.GetUploadRate() >= transport.DefaultUploadLimit {
+		return message.MaxBatchSize
+	}
+	return maxQuerySize
+}
+
+// batch prepares and sends records of a writeJob. It splits until they lie in one range and their promises fit into one
+// query, and after the prepare until the records do.
 type batch struct {
 	job     *writeJob
 	records []*record.Record
@@ -37,7 +47,7 @@ func (j *writeJob) startBatch(records []*record.Record, isPrepared bool) {
 	if cached := c.router.FindRoute(key); cached != nil {
 		prefix = cached.Config.Prefix
 	}
-	_, size := countFitting(records, prefix)
+	_, size := countFitting(records, prefix, j.selectQueryLimit(prefix), estimateSize)
 	b.cancelRound = c.env.After(j.deadline.at-c.env.Now(), func() { j.replaceBatch(b, newQueueTimeoutError(key)) })
 	b.releaseWindow = c.writes.Enqueue(records[0], key, size, j.deadline.at, func(err error) {
 		b.cancelRound()
@@ -64,18 +74,26 @@ func estimateSize(r *record.Record) int {
 	return size
 }
 
-// countFitting returns how many leading records lie in prefix and fit into one query, and their size.
-func countFitting(records []*record.Record, prefix keyspace.Prefix) (count, size int) {
+// estimateFirstQuerySize is estimateSize for the first query that holds r or its promise.
+func estimateFirstQuerySize(r *record.Record) int {
+	if r.IsFinal() {
+		return estimateSize(r)
+	}
+	return estimateSize(r) - max(len(r.Value)-promiseOverhead, 0)
+}
+
+// countFitting returns how many leading records lie in prefix and fit into one query of sizeLimit bytes, and their size.
+func countFitting(records []*record.Record, prefix keyspace.Prefix, sizeLimit int, estimate func(*record.Record) int) (count, size int) {
 	for _, r := range records[:min(len(records), message.MaxBatchRecords)] {
-		if !prefix.Contains(r.Key()) || count > 0 && size+estimateSize(r) > maxQuerySize {
+		if !prefix.Contains(r.Key()) || count > 0 && size+estimate(r) > sizeLimit {
 			break
 		}
-		count, size = count+1, size+estimateSize(r)
+		count, size = count+1, size+estimate(r)
 	}
 	return count, size
 }
 
-// awaitRoute keeps the records that fit, so that no promise is built in vain. The others continue in another batch.
+// awaitRoute keeps the records that fit, so that no promise is built in vain.
 func (b *batch) awaitRoute() {
 	j, key := b.job, b.records[0].Key()
 	b.cancelRound = j.client.awaitRoute(key, j.deadline.at, func(prefix keyspace.Prefix, err error) {
@@ -83,12 +101,21 @@ func (b *batch) awaitRoute() {
 			j.replaceBatch(b, err)
 			return
 		}
-		if count, _ := countFitting(b.records, prefix); count < len(b.records) {
-			j.startBatch(b.records[count:], b.isPrepared)
-			b.records = b.records[:count]
+		if b.isPrepared {
+			b.splitToFit(prefix, estimateSize)
+		} else {
+			b.splitToFit(prefix, estimateFirstQuerySize)
 		}
 		b.prepare()
 	})
+}
+
+// splitToFit keeps the records that countFitting counts. The others continue in another batch.
+func (b *batch) splitToFit(prefix keyspace.Prefix, estimate func(*record.Record) int) {
+	if count, _ := countFitting(b.records, prefix, b.job.selectQueryLimit(prefix), estimate); count < len(b.records) {
+		b.job.startBatch(b.records[count:], b.isPrepared)
+		b.records = b.records[:count]
+	}
 }
 
 func (b *batch) prepare() {
@@ -109,6 +136,7 @@ func (b *batch) prepare() {
 			b.finish()
 		default:
 			b.isPrepared, j.time = true, cmp.Or(result.time, j.time)
+			b.splitToFit(result.config.Prefix, estimateSize)
 			b.send()
 		}
 	})
@@ -143,7 +171,14 @@ func (b *batch) send() {
 
 func (b *batch) newRound(needsTime bool, onDone func(roundResult)) *round {
 	terms := message.WriteTerms{AllowsNewer: b.job.options.isFresh, NeedsTime: needsTime}
-	return &round{client: b.job.client, write: message.Write{WriteTerms: terms}, onDone: onDone}
+	r := &round{client: b.job.client, write: message.Write{WriteTerms: terms}}
+	r.onDone = func(result roundResult) {
+		if result.err == nil && len(r.write.Records) > 1 {
+			b.job.hasFastQuorum[result.config.Prefix] = result.hasFastQuorum
+		}
+		onDone(result)
+	}
+	return r
 }
 
 func (b *batch) startRound(r *round) {

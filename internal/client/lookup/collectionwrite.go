@@ -73,7 +73,7 @@ func (w *inboxWrite) stop() {
 func (w *inboxWrite) startBatch() {
 	c, key, b := w.client, w.control.Key(), new(inboxBatch)
 	records := slices.Concat([]*record.Record{w.control}, w.unsent[:min(len(w.unsent), message.MaxBatchRecords)])
-	count, size := countFitting(records, keyspace.Prefix{})
+	count, size := countFitting(records, keyspace.Prefix{}, maxQuerySize, estimateSize)
 	w.unsent, w.running = w.unsent[count-1:], append(w.running, b)
 	r := &round{client: c, readEra: w.era, onSend: func() { w.isSent = true }, onDone: func(result roundResult) { w.finishBatch(b, result) }}
 	r.write = message.Write{Records: records[:count], WriteTerms: message.WriteTerms{AllowsNewer: true}}

@@ -73,6 +73,8 @@ type roundResult struct {
 	base *record.Record
 	// isLatest says that a quorum holds the records themselves, and knows of no higher write.
 	isLatest bool
+	// hasFastQuorum says that the votes of a quorum have message.Vote.HasFastUplink.
+	hasFastQuorum bool
 	// time is set with message.WriteTerms.NeedsTime.
 	time timeSample
 }
@@ -120,7 +122,7 @@ func (r *round) finish(result roundResult) {
 }
 
 func (r *round) AcceptRoute(target *routing.Route) {
-	count, size := countFitting(r.write.Records, target.Config.Prefix)
+	count, size := countFitting(r.write.Records, target.Config.Prefix, message.MaxBatchSize, estimateSize)
 	if count < len(r.write.Records) {
 		r.finish(roundResult{err: errSeveralQueries, index: count})
 		return
@@ -267,6 +269,7 @@ func (r *round) finishIfAccepted(t *collection.Tally) bool {
 	}
 	c, first := r.client, r.write.Records[0]
 	result := roundResult{config: t.Config(), base: r.base, isLatest: t.IsDecisive(t.ListLatest())}
+	result.hasFastQuorum = t.IsDecisive(t.ListAcknowledging(func(vote *message.Vote) bool { return vote.HasFastUplink }))
 	if r.write.NeedsTime {
 		measured, isMeasured := r.measureTime(t)
 		if !isMeasured {

@@ -74,7 +74,9 @@ type writeJob struct {
 	batches    []*batch
 	// attempted holds the records that may be or become the latest version.
 	attempted map[*record.Record]bool
-	err       error
+	// hasFastQuorum holds the latest roundResult.hasFastQuorum of each range.
+	hasFastQuorum map[keyspace.Prefix]bool
+	err           error
 }
 
 // Write saves records, which are signed, and passes the first failure or nil to onDone. A failure
@@ -96,7 +98,7 @@ func (c *Client) Write(records []*record.Record, options WriteOptions, onDone fu
 	}
 	job := &writeJob{
 		client: c, options: options, deadline: c.newTransferDeadline(options.Timeout), onDone: onDone,
-		attempted: map[*record.Record]bool{},
+		attempted: map[*record.Record]bool{}, hasFastQuorum: map[keyspace.Prefix]bool{},
 	}
 	// Writers start at different ranges, so that a bulk load spreads over all groups.
 	offset := c.env.Random().IntN(len(newest))

@@ -170,3 +170,29 @@ func TestWriteResumesAfterPauseDespiteDeadMember(t *testing.T) {
 	require.NoError(t, c.Write(c.AddReader(proof), c.SignValue("presence", 2)))
 	require.Less(t, c.Now()-startedAt, 3*time.Second)
 }
+
+// Each query costs every member a commit. Large queries would time out in a group with the default upload limit.
+func TestBulkWriteSharesQueriesAsFarAsTheUplinksOfAQuorumAllow(t *testing.T) {
+	slowtest.Skip(t)
+	const recordCount = 240
+	for fastCount, maxQueryCount := range map[int]int{0: 85, 21: 85, 64: 35} {
+		c := static.New(t)
+		members := c.AddMembers(64)
+		writer := c.AddReader(c.StartGroup("*", 1, members))
+		for _, member := range members[:fastCount] {
+			member.Endpoint.SetUploadLimit(4 << 20)
+		}
+		var records []*record.Record
+		for index := range recordCount {
+			records = append(records, c.Sign(record.Record{Name: fmt.Sprint("key", index), Sequence: 1, Value: make([]byte, 950)}))
+		}
+		startedAt := c.Now()
+		require.NoError(t, c.Write(writer, records...), "%d fast members", fastCount)
+		queryCount := int(static.CountSent(members, "vote_reply")) / len(members)
+		t.Logf("%d fast members: %d queries, %d datagrams, %s", fastCount, queryCount, static.CountDatagrams(c), c.Now()-startedAt)
+		require.LessOrEqual(t, queryCount, maxQueryCount, "%d fast members", fastCount)
+		for _, r := range records {
+			require.GreaterOrEqual(t, static.CountHolders(members, r), 43)
+		}
+	}
+}

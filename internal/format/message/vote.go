@@ -68,6 +68,8 @@ type Vote struct {
 	IsPastDeadline bool
 	// IsWatched is set in the acknowledgement of a record whose key has subscribers at the member.
 	IsWatched bool
+	// HasFastUplink is set in the acknowledgement of several records, if the member can forward writes of MaxBatchSize in time.
+	HasFastUplink bool
 	// WorkBits is set with VoteNeedsWork.
 	WorkBits uint8
 	// Continuing is set with a joint status. It holds the slots whose members are in the successor.
@@ -93,7 +95,7 @@ func (v *Vote) Code(c *wire.Codec) {
 	if v.Status == VoteVersion || v.IsAcknowledgement() {
 		v.Version.Code(c)
 		hasDeadline := v.Deadline != 0
-		c.Flags(&v.Expired, &hasDeadline, &v.IsPastDeadline, &v.IsWatched)
+		c.Flags(&v.Expired, &hasDeadline, &v.IsPastDeadline, &v.IsWatched, &v.HasFastUplink)
 		if hasDeadline {
 			wire.Uint(c, &v.Deadline)
 		}

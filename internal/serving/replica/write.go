@@ -10,6 +10,7 @@ import (
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/storage/writedebt"
 )
@@ -25,6 +26,8 @@ const (
 	maxForgers     = 256
 	// maxSpreadWrites covers the retries of a busy forwarder's clients.
 	maxSpreadWrites = 256
+	// minFastUploadRate forwards message.MaxBatchSize in the time that the default limit takes for the largest record.
+	minFastUploadRate = transport.DefaultUploadLimit * message.MaxBatchSize / record.MaxValueSize
 )
 
 // handleWrite votes on write and forwards it. A write that no member can accept gets no reply:
@@ -65,6 +68,7 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 	case vote.IsAcknowledgement():
 		attachment := v.addStanding(&vote, complete)
 		vote.IsWatched = len(v.subscriptions.list(write.Records[0].Key())) > 0
+		vote.HasFastUplink = len(write.Records) > 1 && v.transport.GetUploadRate() >= minFastUploadRate
 		v.store.Sync(func() { v.sendVote(request, write, vote, attachment) })
 	default:
 		v.sendVote(request, write, vote, nil)

@@ -133,7 +133,7 @@ func (c *writeCollector) listCommonVoters() ring.Slots {
 
 // isEquivalent reports whether two votes on a write count for the same quorum.
 func isEquivalent(a, b message.Vote) bool {
-	a.Deadline, a.IsPartial, a.IsWatched = b.Deadline, b.IsPartial, b.IsWatched
+	a.Deadline, a.IsPartial, a.IsWatched, a.HasFastUplink = b.Deadline, b.IsPartial, b.IsWatched, b.HasFastUplink
 	return a == b
 }
 
