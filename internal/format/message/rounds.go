@@ -383,6 +383,8 @@ type Round struct {
 	Ref   ring.Ref
 	Salt  [2]byte
 	Reads []RoundRead
+	// ReferencePercent is the leader's view of the group's processors, or zero. Only monitors get the reports of all members.
+	ReferencePercent uint8
 }
 
 // Code implements wire.Value.
@@ -391,6 +393,7 @@ func (m *Round) Code(c *wire.Codec) {
 	c.Fixed(m.Salt[:])
 	wire.Slice(c, &m.Reads, MaxRoundReads)
 	c.Require(len(m.Reads) > 0, "round has no read")
+	wire.Uint(c, &m.ReferencePercent)
 }
 
 // ComputeChecksum returns the RoundKey.Checksum of vote on the whole key.
@@ -413,8 +416,9 @@ func (m *Round) HashKeys(subjects []ReadSubject) [4]byte {
 type RoundReply struct {
 	// NeedsKeys says that the member has cast no vote, because an abbreviation matches no single stored key.
 	NeedsKeys bool
-	// UtilizationPercent is the highest of the member's processor, its uplink, and the demand on the monitors' uplinks.
-	UtilizationPercent uint8
+	// ProcessorPercent is the utilization of the member's processor. UploadPercent is that of its uplink, or the demand on
+	// the monitors' uplinks if that is higher.
+	ProcessorPercent, UploadPercent uint8
 	// Deltas is in the order of the reads. It omits the empty ones at its end.
 	Deltas []VoteDelta
 	// KeyHash accompanies Deltas. It tells another vote from a vote on another key with the same abbreviation.
@@ -428,7 +432,8 @@ func (m *RoundReply) Code(c *wire.Codec) {
 	if m.NeedsKeys {
 		return
 	}
-	wire.Uint(c, &m.UtilizationPercent)
+	wire.Uint(c, &m.ProcessorPercent)
+	wire.Uint(c, &m.UploadPercent)
 	wire.Slice(c, &m.Deltas, MaxRoundReads)
 	if len(m.Deltas) > 0 {
 		c.Fixed(m.KeyHash[:])

@@ -105,6 +105,9 @@ func (t *Endpoint) deliverReply(c *call, payload []byte) {
 		t.stats.Drops[dropMalformed]++
 	}
 	c.answered = true
+	if c.peer != nil {
+		c.peer.storeLoadReport(m, t.env.Now())
+	}
 	switch {
 	case !c.options.Stream || err != nil:
 		t.finishCall(c)

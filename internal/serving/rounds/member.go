@@ -66,7 +66,7 @@ func (s *Server) castVotes(subject *message.ReadSubject, preferred ring.Ref) []m
 
 // BuildReply returns the answer to m, whose subjects are those from ResolveSubjects, with one vote for each of their keys.
 func (s *Server) BuildReply(m *message.Round, subjects []message.ReadSubject, votes [][]message.Vote) *message.RoundReply {
-	reply := &message.RoundReply{UtilizationPercent: uint8(100 * s.getOwnUtilization())}
+	reply := s.buildReport()
 	items := make([]voteauth.Item, len(subjects))
 	for readIndex := range subjects {
 		items[readIndex] = subjects[readIndex].BuildItem(votes[readIndex])

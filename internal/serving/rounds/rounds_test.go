@@ -104,7 +104,7 @@ func TestIdleGroupHoldsNoRead(t *testing.T) {
 func TestCostOfAReadFallsAsTheUtilizationRises(t *testing.T) {
 	slowtest.Skip(t)
 	previousCount := 1000
-	for _, utilization := range []float64{0.1, 0.32, 0.9} {
+	for _, utilization := range []float64{0.1, 0.45, 0.9} {
 		g := startGroup(t)
 		setUtilization(g.members, utilization)
 		g.runReads(warmUpReadCount, time.Second)

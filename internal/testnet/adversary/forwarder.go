@@ -85,7 +85,7 @@ func corruptTags(c *Colluder, m *message.Round, reply *message.RoundReply) {
 
 // claimSaturation asks for the longest hold, and so for the pooling of all reads at the first monitors.
 func claimSaturation(_ *Colluder, _ *message.Round, reply *message.RoundReply) {
-	reply.UtilizationPercent = 100
+	reply.ProcessorPercent, reply.UploadPercent = 100, 100
 }
 
 // attractReads returns a copy of m with the full share, or nil unless m has the results of a leader.
