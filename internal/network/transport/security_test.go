@@ -118,6 +118,18 @@ func TestUnpaddedRequestCostsOneMoreRoundTripOnce(t *testing.T) {
 	assert.Less(t, len(n.packets[0].Payload), 60)
 }
 
+func TestReplyThatAwaitsAChallengeIsSentOnce(t *testing.T) {
+	// The last fragments of these replies have every size, so some fit the credit of the request.
+	for size := 2000; size < 2000+fragmentSize; size += 20 {
+		n := newTestNetwork(t, 1)
+		client, server := n.addPeer(0), n.addPeer(size)
+		n.runCall(client, server.getContact(), newPayload(100), rpc.CallOptions{Once: true})
+		n.RunFor(time.Second)
+		sentBytes, _ := n.sumTraffic(server.host.Address(), client.host.Address())
+		require.Less(t, sentBytes, size+fragmentSize/2, "size %d", size)
+	}
+}
+
 func TestFloodOfUnknownSendersIsBounded(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	server := n.startPeer(identity.NewKey(identity.Seed{31: 1}), virtual.MakeAddress(9999), 0, Options{MaxLinks: 64})

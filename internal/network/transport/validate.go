@@ -176,11 +176,14 @@ func (t *Endpoint) answerChallenge(in *incoming) {
 // for the answer to a challenge.
 func (t *Endpoint) sendWithinCredit(entry *queueEntry) {
 	hop, address := entry.Value.hop, entry.Value.address
-	if hop.isVerifiedAt(address, t.env.Now()) || hop.spendCredit(address, entry.Value.getSize(), packet.GetIPSize(address, challengeSize)) {
+	entries, _ := t.deferred.get(hop.id)
+	// A short last fragment that overtook the others would make the receiver fetch a second copy of them.
+	followsDeferred := len(entries) > 0 && entries[len(entries)-1].Value.transfer == entry.Value.transfer
+	if hop.isVerifiedAt(address, t.env.Now()) || !followsDeferred && hop.spendCredit(address, entry.Value.getSize(), packet.GetIPSize(address, challengeSize)) {
 		t.queueEntry(entry)
 		return
 	}
-	if entries, _ := t.deferred.get(hop.id); len(entries) > maxFragmentCount {
+	if len(entries) > maxFragmentCount {
 		t.stats.Drops[dropQueueFull]++
 		entry.Value.transfer.queuedCount--
 	} else {
