@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 )
@@ -40,6 +41,8 @@ type burstWindow struct {
 	// samples holds the latest times to an acknowledgement, and lowest is the least of all.
 	samples []time.Duration
 	lowest  time.Duration
+	// backlog is how long the latest reply has waited for the processor, until handledAt.
+	backlog, handledAt time.Duration
 }
 
 // admit runs start, which sends a read, once the window has room. Retries go first, because they decide the p99.
@@ -62,7 +65,7 @@ func (w *burstWindow) startWaiting() {
 		start()
 	}
 	if w.pendingCount == 0 {
-		*w = burstWindow{Transport: w.Transport, env: w.env, router: w.router, pacedAt: w.pacedAt}
+		*w = burstWindow{Transport: w.Transport, env: w.env, router: w.router, pacedAt: w.pacedAt, backlog: w.backlog, handledAt: w.handledAt}
 	}
 }
 
@@ -88,6 +91,9 @@ func (w *burstWindow) Call(to ring.Contact, m message.Message, options rpc.CallO
 	}
 	cancelWait := w.env.After(queueDelay+maxAckWait, release)
 	return w.Transport.Call(to, m, options, func(reply message.Message, err error) {
+		if err == nil {
+			w.backlog, w.handledAt = w.env.GetReceiveDelay(), w.env.Now()
+		}
 		if isPending && err == nil {
 			cancelWait()
 			w.addSample(max(w.env.Now()-departsAt-w.env.GetReceiveDelay(), time.Millisecond))
@@ -131,4 +137,20 @@ func (w *burstWindow) GetLoadDelay() time.Duration {
 		return w.Transport.GetLoadDelay()
 	}
 	return max(w.Transport.GetLoadDelay(), w.estimateQueueDelay()/2)
+}
+
+// burstSignal is the overload.Signal for the timeouts of a delegation. The backlog of a burst comes from the burst itself, so
+// it delays each reply once, and does not show that the entries are slow.
+type burstSignal struct{ *burstWindow }
+
+// GetLoadDelay implements overload.Signal.
+func (s burstSignal) GetLoadDelay() time.Duration {
+	if !s.isPacing() {
+		return s.Transport.GetLoadDelay()
+	}
+	delay := s.estimateQueueDelay() / 2
+	if env.IsRecent(s.handledAt, s.env.Now(), s.backlog) {
+		delay += s.backlog * 5 / 4 / time.Duration(overload.Reply)
+	}
+	return delay
 }

@@ -1,6 +1,7 @@
 package collection_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,28 +13,59 @@ import (
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
-func TestLoginWaitsForAcknowledgementsOfItsFirstReads(t *testing.T) {
-	c := static.New(t)
-	proofs, groups := c.StartRing(7)
+// addLoginReader returns a reader without routes, whose only bootstrap peer holds proofs.
+func addLoginReader(c *static.Cluster, proofs []*ring.Proof) *static.Peer {
 	bootstrap := c.AddClient(routing.Options{})
-	for index, proof := range proofs {
+	for _, proof := range proofs {
 		bootstrap.Router.Add(proof)
-		for _, member := range groups[index] {
-			member.Delay = 60 * time.Millisecond
-		}
 	}
 	c.Parameters.Bootstrap = []ring.Contact{{ID: bootstrap.Endpoint.Self(), Address: bootstrap.Address()}}
-	reader, doneCount := c.AddReader(), 0
+	reader := c.AddReader()
 	bootstrap.Delay, reader.Delay = time.Millisecond, time.Millisecond
+	return reader
+}
+
+// startLogin reads one key of each group, and counts the reads that have succeeded.
+func startLogin(t *testing.T, reader *static.Peer, proofs []*ring.Proof) (doneCount *int) {
+	doneCount = new(int)
 	for _, proof := range proofs {
 		reader.Client.Get(proof.Config().Prefix.FirstKey(), lookup.GetOptions{}, func(result lookup.GetResult) {
 			require.NoError(t, result.Err)
-			doneCount++
+			*doneCount++
 		})
 	}
+	return doneCount
+}
+
+func TestLoginWaitsForAcknowledgementsOfItsFirstReads(t *testing.T) {
+	c := static.New(t)
+	proofs, groups := c.StartRing(7)
+	for _, member := range slices.Concat(groups...) {
+		member.Delay = 60 * time.Millisecond
+	}
+	reader := addLoginReader(c, proofs)
+	doneCount := startLogin(t, reader, proofs)
 	// No acknowledgement can arrive within 120 ms.
 	c.RunFor(110 * time.Millisecond)
 	require.EqualValues(t, 32, reader.Endpoint.Stats().Sent["shared_read"].Messages)
 	c.RunFor(2 * time.Second)
-	require.Equal(t, len(proofs), doneCount)
+	require.Equal(t, len(proofs), *doneCount)
+}
+
+func TestBacklogOfALoginDelaysTheReplacementOfADeadEntryOnce(t *testing.T) {
+	const backlog = 400 * time.Millisecond
+	c := static.New(t)
+	proofs, groups := c.StartRing(7)
+	for index := 0; index < len(groups); index += 8 {
+		first := routing.BuildRow(proofs[index], nil).Entries[0]
+		groups[index][proofs[index].Config().FindSlot(first.ID)].Kill()
+	}
+	reader := addLoginReader(c, proofs)
+	doneCount := startLogin(t, reader, proofs)
+	c.RunFor(20 * time.Millisecond)
+	reader.SetReceiveDelay(backlog)
+	c.RunFor(backlog)
+	require.Less(t, *doneCount, len(proofs))
+	c.RunFor(3 * backlog)
+	require.Equal(t, len(proofs), *doneCount)
 }
