@@ -8,7 +8,8 @@
  *
  * The loader opens the range WAIT after the last supervisor has stored the reset. A supervisor can lose its store at
  * any time. It then grants nothing until it has the list of another supervisor that grants, of the operator, or of an
- * honest member that holds a lease.
+ * honest member of each group that holds a lease. The group of a second range renews its own leases, and learns the reset
+ * at any time or never.
  *
  * With CHANGING_LIST, the operator adds and removes the second supervisor at any time. An added one starts with an
  * empty store. Members accept the grants of any that has ever been listed. The loader waits for those that the first
@@ -51,6 +52,8 @@ byte waited;
 
 /* has_reset is what a supervisor holds now, and has_stored what it has told the loader. */
 bool has_reset[2], has_stored[2], is_relearning[2];
+
+bool other_group_has_reset;
 
 /* These describe the second supervisor. is_awaited is what the loader believes. */
 bool is_listed = true, is_running = true, is_awaited = true;
@@ -162,8 +165,11 @@ end:	do
 #endif
 	:: d_step { is_relearning[self] && !is_relearning[1 - self] && is_running -> end_relearning(has_reset[1 - self]) }
 	/* Members 1 and 2 are alike, and only member 0 is ever sealed. */
-	:: d_step { is_relearning[self] && confirms(0) -> end_relearning(is_sealed[0]) }
-	:: d_step { is_relearning[self] && confirms(1) -> end_relearning(false) }
+	:: d_step { is_relearning[self] && confirms(0) -> end_relearning(is_sealed[0] || other_group_has_reset) }
+	:: d_step { is_relearning[self] && confirms(1) -> end_relearning(other_group_has_reset) }
+#ifdef WEAK_ONE_GROUP_CONFIRMS
+	:: d_step { is_relearning[self] -> end_relearning(other_group_has_reset) }
+#endif
 	od
 }
 
@@ -171,6 +177,7 @@ active proctype run_loader_and_clock() {
 	byte member;
 end:	do
 	:: d_step { phase == publishing && is_published -> phase = waiting }
+	:: d_step { has_stored[0] || has_stored[1] -> other_group_has_reset = true }
 	:: d_step { phase == waiting && waited >= WAIT -> phase = open }
 	:: d_step {
 #ifndef WITHOUT_RUNNING_CLOCKS

@@ -30,6 +30,7 @@ type group struct {
 	registeredCount *int
 	medianUsage     *usage
 	health          healthState
+	confirmation    rangeConfirmation
 	// memberSources holds the address from which each member was sampled. It is nil in a closed network.
 	memberSources map[identity.ID]admission.Source
 
