@@ -90,34 +90,27 @@ func TestKnownBugClocksThatStayFastEraseLiveValues(t *testing.T) {
 	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) }, n.requireNewMemberAndWrite)
 }
 
+func (n *testNetwork) runWithClockOffset(offset, duration time.Duration) {
+	for _, peer := range n.Peers {
+		peer.Host.SetClockOffset(offset)
+	}
+	n.RunFor(duration)
+}
+
 // The step lasts for 14 of the hold's 16 list intervals, in which spare peers take over the slots. The control has no step.
-func TestKnownBugRotationDuringAStepOfAllClocksErasesLiveValues(t *testing.T) {
+func TestRotationDuringAStepOfAllClocksErasesNoLiveValue(t *testing.T) {
 	slowtest.Skip(t)
 	for name, offset := range map[string]time.Duration{"step": clockError, "control": 0} {
 		t.Run(name, func(t *testing.T) {
 			const interval = 4 * time.Minute
 			n := startNetwork(t, 40, 4, 0, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = interval })
 			n.putExpiring("live", 24*time.Hour)
-			runWithOffset := func(offset, duration time.Duration) {
-				for _, peer := range n.Peers {
-					peer.Host.SetClockOffset(offset)
-				}
-				n.RunFor(duration)
-			}
-			runWithOffset(0, 2*interval)
-			runWithOffset(offset, 14*interval)
-			runWithOffset(0, 16*interval)
+			n.runWithClockOffset(0, 2*interval)
+			n.runWithClockOffset(offset, 14*interval)
+			n.runWithClockOffset(0, 16*interval)
 			n.WaitUntilHealthy(interval)
-			if offset == 0 {
-				n.requireErased("live", false)
-				return
-			}
-			err := n.Get("live").Err
-			knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) }, func() {
-				n.RequireAllSaved()
-				n.putExpiring("live", time.Hour)
-				n.requireErased("live", false)
-			})
+			n.requireErased("live", false)
+			n.RequireAllSaved()
 		})
 	}
 }

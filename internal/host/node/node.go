@@ -180,6 +180,7 @@ func (n *Node) startPeer(options Options, wrappedTransport rpc.Transport, mux *r
 	e, network := options.Env, options.Network
 	pruner := pruning.New(pruning.Options{
 		Env: e, Store: n.store, Interval: network.Timing.ListInterval, ListPrefixes: n.listOwnPrefixes, GetNetworkTime: n.Client.GetNetworkTime,
+		Transport: wrappedTransport, Mux: mux, FindRoute: n.Router.Find, ID: options.Key.ID(),
 	})
 	n.Groups, err = group.New(group.Options{
 		Env: e, Transport: wrappedTransport, Mux: mux, Network: network, Key: options.Key, Store: n.store,

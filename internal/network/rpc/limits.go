@@ -30,7 +30,10 @@ const (
 // must keep the limit. An address that a message names needs IsInScope and Request.Credit, and a call to it or to
 // the sender needs CallOptions.IsNamedByRequester.
 var handlerLimits = map[limit][]string{
-	limitConstant: {"challenge_token_request", "checkpoint_request", "health_request", "puzzle_request", "vote_probe", "write_lease_request"},
+	limitConstant: {
+		"challenge_token_request", "checkpoint_request", "erasure_hold_request", "health_request", "puzzle_request", "vote_probe",
+		"write_lease_request",
+	},
 	limitAdmission: {
 		"announcement", "assignment", "describe", "description", "disclosure", "listing_request", "network_revision", "order_reply",
 		"order_request", "orderer_offer", "page_request", "proof_offer", "pull", "read", "recovery_status_request", "referral_request", "round",

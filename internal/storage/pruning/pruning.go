@@ -3,13 +3,14 @@
 package pruning
 
 import (
-	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/store"
 )
 
@@ -18,9 +19,6 @@ const (
 	ticksPerInterval = 8
 	// intervalsPerStep is the number of times Options.Interval between two steps of forgetting blobs.
 	intervalsPerStep = 4
-	// intervalsPerHold is the number of times Options.Interval for which a step forward of the network time must last
-	// before it erases anything.
-	intervalsPerHold = 16
 	// failureMemory exceeds the time between two attempts of a transfer.
 	failureMemory = 15 * time.Second
 	// measurementTimeout is short, because a transfer may be waiting.
@@ -38,6 +36,11 @@ type Options struct {
 	ListPrefixes func() []keyspace.Prefix
 	// GetNetworkTime is lookup.Client.GetNetworkTime.
 	GetNetworkTime func(key keyspace.Key, timeout time.Duration, onDone func(time.Time, error)) env.Cancel
+	// Transport, Mux, FindRoute and ID, which is that of the local peer, serve to share holds. They are unset outside a peer.
+	Transport rpc.Transport
+	Mux       *rpc.Mux
+	FindRoute func(keyspace.Key) *ring.Proof
+	ID        identity.ID
 }
 
 // Pruner erases the expired values of one store.
@@ -46,24 +49,23 @@ type Pruner struct {
 	// networkTime is the latest measurement, or zero. It was made at measuredAt, and at localTime by the wall clock.
 	networkTime, localTime time.Time
 	measuredAt             time.Duration
-	// earlier holds the measurements that were the latest during the past intervalsPerHold.
-	earlier []earlierMeasurement
+	// holds has the measurements that were the latest during the past intervalsPerHold, and the holds of the group.
+	holds []hold
+	// groupHold is the hold that the group had at the latest measurement.
+	groupHold hold
 	// failedAt is when the latest measurement failed, or zero if it succeeded.
 	failedAt    time.Duration
 	isMeasuring bool
 	claims      *lru.Cache[ring.Ref, sourceClaims]
 }
 
-// earlierMeasurement is the network time at replacedAt, extrapolated by the monotonic clock.
-type earlierMeasurement struct {
-	networkTime time.Time
-	replacedAt  time.Duration
-}
-
 // New starts a Pruner.
 func New(options Options) *Pruner {
 	p := &Pruner{options: options, claims: lru.New[ring.Ref, sourceClaims](maxSourceConfigs)}
 	env.Repeat(options.Env, options.Interval/ticksPerInterval, p.pruneStore)
+	if options.Mux != nil {
+		rpc.Handle(options.Mux, p.handleHoldRequest)
+	}
 	return p
 }
 
@@ -75,46 +77,40 @@ func (p *Pruner) pruneStore() {
 		p.measureIfDue(keyspace.Prefix{Bits: p.options.Env.Random().Uint64(), Length: keyspace.MaxPrefixLength}.FirstKey())
 	}
 	if !p.hasClockStepped() {
-		p.options.Store.PruneExpired(p.computeErasureCutoff(p.options.Interval / 2))
+		p.options.Store.PruneExpired(p.computeCutoff(p.options.Interval/2, p.holds...))
 		p.forgetBlobs()
 	}
 }
 
-// computeCutoff returns the Unix time that the network time passed delay ago, or zero without a measurement.
-func (p *Pruner) computeCutoff(delay time.Duration) uint64 {
-	return uint64(max(p.networkTime.Add(p.options.Env.Now()-p.measuredAt-delay).Unix(), 0))
-}
-
-// computeErasureCutoff is computeCutoff by the lowest of the recent measurements. An erasure cannot be undone, and the
-// monotonic clock is the only one that a wrong time source of all members does not move.
-func (p *Pruner) computeErasureCutoff(delay time.Duration) uint64 {
-	cutoff, now := p.computeCutoff(delay), p.options.Env.Now()
-	for _, m := range p.earlier {
-		cutoff = min(cutoff, uint64(max(m.networkTime.Add(now-m.replacedAt-delay).Unix(), 0)))
-	}
-	return cutoff
-}
-
-// keepMeasurement adds the latest measurement, which another is about to replace, to earlier.
-func (p *Pruner) keepMeasurement() {
+// computeCutoff returns the Unix time that the network time passed delay ago, by the lowest of the latest measurement and
+// holds, or zero without a measurement.
+func (p *Pruner) computeCutoff(delay time.Duration, holds ...hold) uint64 {
 	now := p.options.Env.Now()
-	p.earlier = slices.DeleteFunc(p.earlier, func(m earlierMeasurement) bool { return now-m.replacedAt >= intervalsPerHold*p.options.Interval })
-	if !p.networkTime.IsZero() {
-		p.earlier = append(p.earlier, earlierMeasurement{p.networkTime.Add(now - p.measuredAt), now})
+	cutoff := p.networkTime.Add(now - p.measuredAt - delay).Unix()
+	for _, h := range holds {
+		cutoff = min(cutoff, h.extrapolate(now-delay).Unix())
 	}
+	return uint64(max(cutoff, 0))
+}
+
+// computeGroupCutoff is the cutoff for what a member still needs. It ignores a hold that the other members do not share,
+// since they have dropped what it would cover.
+func (p *Pruner) computeGroupCutoff(delay time.Duration) uint64 {
+	if p.options.Env.Now() < p.groupHold.expiresAt {
+		return p.computeCutoff(delay, p.groupHold)
+	}
+	return p.computeCutoff(delay)
 }
 
 // forgetBlobs advances in steps that all members share, so that their stores are equal most of the time.
 func (p *Pruner) forgetBlobs() {
 	interval := p.options.Interval
 	step := max(uint64(intervalsPerStep*interval/time.Second), 1)
-	p.options.Store.ForgetBlobs(p.computeCutoff(interval/2)/step*step, p.computeErasureCutoff(interval)/step*step)
+	p.options.Store.ForgetBlobs(p.computeGroupCutoff(interval/2)/step*step, p.computeCutoff(interval, p.holds...)/step*step)
 }
 
-// HasPassed reports whether the latest measurement shows that the network time has reached unixSeconds.
-func (p *Pruner) HasPassed(unixSeconds uint64) bool {
-	return int64(unixSeconds) <= p.networkTime.Add(p.options.Env.Now()-p.measuredAt).Unix()
-}
+// HasPassed reports whether the latest measurement, and the hold of the group, show that the network time has reached unixSeconds.
+func (p *Pruner) HasPassed(unixSeconds uint64) bool { return unixSeconds <= p.computeGroupCutoff(0) }
 
 // computeClockStep returns how far the wall clock has moved beyond the monotonic one since the latest measurement.
 func (p *Pruner) computeClockStep() time.Duration {
@@ -122,8 +118,11 @@ func (p *Pruner) computeClockStep() time.Duration {
 }
 
 // hasClockStepped reports whether the latest measurement is outdated by a suspend, or by a correction that
-// the clocks of the other members may share. The delay of the erasure covers a smaller step.
-func (p *Pruner) hasClockStepped() bool { return p.computeClockStep().Abs() >= p.options.Interval/4 }
+// the clocks of the other members may share.
+func (p *Pruner) hasClockStepped() bool { return p.computeClockStep().Abs() >= p.getMinStep() }
+
+// getMinStep returns the smallest step of a clock that the delay of the erasure does not cover.
+func (p *Pruner) getMinStep() time.Duration { return p.options.Interval / 4 }
 
 func (p *Pruner) measureIfDue(key keyspace.Key) {
 	e := p.options.Env
@@ -131,12 +130,23 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 		return
 	}
 	p.isMeasuring = true
-	p.options.GetNetworkTime(key, measurementTimeout, func(now time.Time, err error) {
-		p.isMeasuring, p.failedAt = false, e.Now()
-		if err == nil {
-			p.keepMeasurement()
-			p.networkTime, p.localTime, p.measuredAt, p.failedAt = now, e.WallTime(), e.Now(), 0
-			p.forgetBlobs()
+	p.options.GetNetworkTime(key, measurementTimeout, func(networkTime time.Time, err error) {
+		if err != nil {
+			p.isMeasuring, p.failedAt = false, e.Now()
+			return
 		}
+		localTime, measuredAt := e.WallTime(), e.Now()
+		p.queryGroupHold(key, networkTime, func(groupHold hold, err error) {
+			p.isMeasuring, p.failedAt = false, e.Now()
+			if err != nil {
+				return
+			}
+			p.holds, p.groupHold = p.listHolds(), groupHold
+			if e.Now() < groupHold.expiresAt {
+				p.holds = append(p.holds, groupHold)
+			}
+			p.networkTime, p.localTime, p.measuredAt, p.failedAt = networkTime, localTime, measuredAt, 0
+			p.forgetBlobs()
+		})
 	})
 }

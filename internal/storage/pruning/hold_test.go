@@ -1,0 +1,107 @@
+package pruning_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/slowtest"
+)
+
+const holdTestInterval = 4 * time.Minute
+
+// expiringRange is one group that has measured the right time, and holds a named record and a blob that live for a day.
+type expiringRange struct {
+	*cluster.Cluster
+	records []*record.Record
+}
+
+func startExpiringRange(t *testing.T, peerCount, groupSize int) *expiringRange {
+	r := &expiringRange{Cluster: cluster.Start(t, cluster.Options{PeerCount: peerCount, GroupSize: groupSize, AdjustTiming: []func(*ring.Timing){
+		cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = holdTestInterval },
+	}})}
+	r.records = []*record.Record{r.putDraft(record.Record{Name: "live"}, day), r.putDraft(record.Record{Kind: record.KindBlob}, day)}
+	r.RunFor(2 * holdTestInterval)
+	return r
+}
+
+func (r *expiringRange) putDraft(draft record.Record, lifetime time.Duration) (saved *record.Record) {
+	draft.Value = []byte("value")
+	r.Client.Client.Put(cluster.OwnerKey, draft, lookup.WriteOptions{Lifetime: lifetime}, func(result *record.Record, err error) {
+		require.NoError(r.T, err)
+		saved = result
+	})
+	r.RunFor(lookup.DefaultTimeout)
+	return saved
+}
+
+func (r *expiringRange) runWithClockOffset(offset time.Duration, intervalCount int) {
+	for _, peer := range r.Peers {
+		peer.Host.SetClockOffset(offset)
+	}
+	r.RunFor(time.Duration(intervalCount) * holdTestInterval)
+}
+
+// countCopies returns how many values of records the members hold.
+func (r *expiringRange) countCopies(records ...*record.Record) (copyCount int) {
+	for _, peer := range r.ListMembers(r.WaitUntilHealthy(holdTestInterval)[0]) {
+		for _, expected := range records {
+			if entry, isHeld := peer.Node.Groups.Store().Lookup(expected.Key()); isHeld && !entry.Pruned {
+				copyCount++
+			}
+		}
+	}
+	return copyCount
+}
+
+func (r *expiringRange) restartWithClockOffset(index int, offset time.Duration) {
+	cluster.CrashPeers(r.Peers[index : index+1])
+	r.RestartPeers(r.Peers[index : index+1])
+	r.runWithClockOffset(offset, 1)
+}
+
+// Some newcomers have measured the time in an earlier slot, and others never have.
+func TestNewcomersDuringAStepOfAllClocksCopyAndKeepLiveValues(t *testing.T) {
+	slowtest.Skip(t)
+	for _, peerCount := range []int{6, 12, 40} {
+		t.Run(fmt.Sprint(peerCount, " peers"), func(t *testing.T) {
+			r := startExpiringRange(t, peerCount, 4)
+			r.runWithClockOffset(30*day, 14)
+			require.Equal(t, 4*len(r.records), r.countCopies(r.records...))
+		})
+	}
+}
+
+func TestMembersThatRestartDuringAStepOfAllClocksTakeOverTheRestOfTheHold(t *testing.T) {
+	slowtest.Skip(t)
+	r := startExpiringRange(t, 7, 7)
+	for index := range 14 {
+		r.restartWithClockOffset(index%7, 30*day)
+	}
+	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
+	for index := range 4 {
+		r.restartWithClockOffset(index, 30*day)
+	}
+	require.Zero(t, r.countCopies(r.records...), "restarts have extended the hold")
+}
+
+func TestHoldOfASuspendedMinorityIsNotTakenOver(t *testing.T) {
+	slowtest.Skip(t)
+	r := startExpiringRange(t, 7, 7)
+	for _, peer := range r.Peers[:3] {
+		peer.Host.Suspend()
+		r.RunFor(3 * holdTestInterval)
+		peer.Host.Resume()
+		r.RunFor(holdTestInterval)
+	}
+	r.restartWithClockOffset(6, 0)
+	short := r.putDraft(record.Record{Name: "short"}, time.Minute)
+	r.RunFor(holdTestInterval)
+	require.Equal(t, 3, r.countCopies(short), "only the suspended members erase late")
+}
