@@ -24,16 +24,23 @@ It now holds for those whatever option they carry, and so for every number that 
 **Tests.** `TestSignedPutSucceedsBelowAHigherWriteOnlyWithAFreshSequence`, `TestSignedPutsWithOneSequenceAreNeverBothSaved` and `TestConditionalRecordWithoutAFreshSequenceFailsBelowAPromise` failed before the fix.
 `TestSignedPutFailsOnlyBesideARevocation` now uses fresh numbers, and the HTTP test of signed records expects 409 for its stale one.
 
-## The fix is incomplete
+## The first fix covered one peer
 
-Two records with one number can still both get 200. A model tester took a number from peer A, saved x with it through peer B, and sent y with it to A with `if_newer=succeed`.
+Two records with one number could still both get 200. A model tester took a number from peer A, saved x with it through peer B, and sent y with it to A with `if_newer=succeed`.
 On real processes, y got 200 in 60 of 60 trials, and 14 of 30 checked reads still returned x. The same steps at one peer give 409.
 
-**Cause,** from reading. `claimSequences` knows only the records that its own client has written, so the number is still fresh at A, and x passes for a concurrent write.
-The application breaks the manual's rule that each number serves one record, and P9 excuses the result, since y counts as a put. But the client does not enforce that rule across peers,
-so dropping it from the assumptions was wrong. The guarantees have it again.
+**Cause.** `claimSequences` knows only the records that its own client has written, so the number was still fresh at A, and x passed for a concurrent write.
 
-**Next to try;** untested, and the tester suggested no fix. Refuse a put that finds another record with exactly its sequence number. That would also fail the rare tie of two fresh numbers,
-and would miss a tie that a third, higher write has covered.
+**Fix.** The prepare of a signed put has the term `RejectsTie`: a member that holds another record with exactly that sequence contests it. The put then gets 409 without effect, and the JavaScript client signs again.
+It takes one flag bit and no datagram, and puts that a peer signs do not set it. `spec/register.pml` has the property *reuse*, which `WEAK_FRESH_SEQUENCE_ALLOWS_TIE` violates.
 
-**Test.** `TestKnownBugSequenceThatWasUsedThroughAnotherClientIsStillFresh` is an expected failure.
+| Option | Verdict |
+|---|---|
+| Reject ties with promises too, and in the second round | Rejected on paper. It would also order two calls that overlap, but gives an unknown outcome to honest overlapping puts that tie: 1 in 3,577, and about 1 in 7 if both are coalesced |
+| A publication leaves a fence | Rejected on paper. It would fail ordinary puts that overlap a publication |
+
+**Cost.** A signed put that draws the number of an overlapping put which is already stored must sign again.
+
+**What remains.** Both records get 200 if the two calls overlap, or if a third, higher record has replaced the first. The second is then a put that a concurrent write has replaced, which its contract allows.
+
+**Tests.** `TestSequenceThatWasUsedThroughAnotherClientIsRefused`, whose first case was the expected failure, and `TestSignedPutThatWasSavedThroughAnotherClientSucceedsAgain`.

@@ -22,6 +22,8 @@
  *   order        A sent record outranks every other record that was sent before its call began, saved or not.
  *   condition    No sent conditional record skips a saved write, and no two saved ones have one version.
  *   tie          Two records of Publish with one sequence are never both saved.
+ *   reuse        A signed put is not sent if another record with its sequence was saved before its prepare, and nothing
+ *                higher has been sent (REUSE).
  *   freshness    A read returns no version below one that was saved before it began (READER).
  *   once         A reader never sees the value of one call, then another, then the first again (READER).
  *   update       The highest saved value contains every Update that has returned (UPDATE).
@@ -210,6 +212,10 @@ active [WRITERS] proctype writer() {
 	byte call, version, base, top, earlier, earlier_saved, vote_count;
 	/* is_informed says that the version is above a quorum's tops, and is_lacking that a voter does not hold the record. */
 	bit vote_epoch, is_informed, is_refused, is_lacking, has_retried;
+#ifdef REUSE
+	/* tied is a record with the sequence of version that was saved before the prepare began, or zero. */
+	byte tied;
+#endif
 
 	atomic {
 		earlier = highest_sent;
@@ -268,6 +274,9 @@ read:	atomic {
 	}
 
 prepare:	atomic {
+#ifdef REUSE
+		tied = (vote_count == 0 && SEQUENCE(highest_saved) == SEQUENCE(version) -> highest_saved : tied);
+#endif
 		if
 		:: call == CONDITIONAL -> sent_fences = sent_fences | 1 << version
 		:: else -> sent_promises = sent_promises | 1 << version
@@ -294,7 +303,11 @@ prepare:	atomic {
 		:: else ->
 			promise[m] = MAX(promise[m], version);
 			if
-			:: is_informed
+			:: is_informed ->
+#ifndef WEAK_FRESH_SEQUENCE_ALLOWS_TIE
+				is_refused = is_refused || call == SIGNED && SEQUENCE(record[m]) == SEQUENCE(version) && record[m] != version;
+#endif
+				skip
 			:: else ->
 				top = MAX(top, TOP(m));
 				is_lacking = is_lacking || record[m] != version;
@@ -352,6 +365,9 @@ prepare:	atomic {
 		:: else
 		fi;
 send:		assert(version >= earlier); /* order */
+#ifdef REUSE
+		assert(call != SIGNED || tied == 0 || highest_sent > tied); /* reuse */
+#endif
 		if
 		:: call == CONDITIONAL -> skipped = skipped | ((1 << version) - (2 << base))
 		:: else

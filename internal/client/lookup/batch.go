@@ -140,6 +140,8 @@ func (b *batch) prepare() {
 			b.send()
 		}
 	})
+	// The sequence may have been used through another client. A tie that arises after the prepare is a concurrent write.
+	r.write.RejectsTie = j.options.isFresh
 	for _, signed := range named {
 		r.write.Records = append(r.write.Records, j.client.buildPromise(signed, record.RolePromise))
 	}

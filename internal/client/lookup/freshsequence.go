@@ -9,7 +9,8 @@ import (
 )
 
 // A signed record may succeed below a higher version only if that is concurrent. The client knows that of a sequence that it
-// has just issued, and of no other. The first record that uses the sequence owns it.
+// has just issued, and of no other. The first record that uses the sequence owns it. If that went through another client,
+// the members reveal it in the prepare.
 
 const (
 	// maxFreshSequenceAge limits the time from GetNextSequence to the Write, over which the two count as one put.

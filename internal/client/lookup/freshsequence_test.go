@@ -11,7 +11,6 @@ import (
 	"pollen.example/pollen/internal/client/lookup"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 var signedPutOptions = lookup.WriteOptions{AllowsNewer: true}
@@ -69,19 +68,39 @@ func TestSignedPutsWithOneSequenceAreNeverBothSaved(t *testing.T) {
 	}
 }
 
-// The second record has the lower hash, so no read returns it.
-func TestKnownBugSequenceThatWasUsedThroughAnotherClientIsStillFresh(t *testing.T) {
+// With the lower hash, no read would return the second record. A higher promise must not hide the first.
+func TestSequenceThatWasUsedThroughAnotherClientIsRefused(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(4)
+	proof := c.StartGroup("*", 1, members)
+	issuer, other := c.AddReader(proof), c.AddReader(proof)
+	for firstIndex := range 2 {
+		for _, hasHigherPromise := range []bool{false, true} {
+			name := fmt.Sprint(firstIndex, hasHigherPromise)
+			signed := signNext(c, issuer, name)
+			tied := []*record.Record{signed, c.Sign(record.Record{Name: name, Sequence: signed.Sequence})}
+			slices.SortFunc(tied, compareVersions)
+			require.NoError(t, writeWith(c, other, signedPutOptions, tied[firstIndex]))
+			if hasHigherPromise {
+				promise, err := c.SignValue(name, signed.Sequence+1).BuildPromise(c.Parameters.ID, record.RolePromise, 0)
+				require.NoError(t, err)
+				c.StoreRecord(promise, members)
+			}
+			err := writeWith(c, issuer, signedPutOptions, tied[1-firstIndex])
+			require.ErrorIs(t, err, lookup.ErrSuperseded, name)
+			require.NotErrorIs(t, err, lookup.ErrOutcomeUnknown, name)
+			c.RequireRecord(issuer, tied[firstIndex])
+		}
+	}
+}
+
+func TestSignedPutThatWasSavedThroughAnotherClientSucceedsAgain(t *testing.T) {
 	c := static.New(t)
 	proof := c.StartGroup("*", 1, c.AddMembers(4))
 	issuer, other := c.AddReader(proof), c.AddReader(proof)
 	signed := signNext(c, issuer, "pointer")
-	tied := []*record.Record{signed, c.Sign(record.Record{Name: "pointer", Sequence: signed.Sequence})}
-	slices.SortFunc(tied, compareVersions)
-	require.NoError(t, writeWith(c, other, signedPutOptions, tied[1]))
-	err := writeWith(c, issuer, signedPutOptions, tied[0])
-	knownbug.ExpectFailure(t, "both records were saved", func(t require.TestingT) {
-		require.Error(t, err, "both records were saved")
-	}, func() { c.RequireRecord(issuer, tied[1]) })
+	require.NoError(t, writeWith(c, other, signedPutOptions, signed))
+	require.NoError(t, writeWith(c, issuer, signedPutOptions, signed))
 }
 
 // A publication with the same sequence and a higher hash has stored its promise after the fence.

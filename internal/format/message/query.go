@@ -160,6 +160,8 @@ type Write struct {
 type WriteTerms struct {
 	// AllowsNewer says that only a higher fence contests a record or a promise, and a revocation a promise.
 	AllowsNewer bool
+	// RejectsTie says that, despite AllowsNewer, another record with the same sequence contests a promise.
+	RejectsTie bool
 	// NeedsTime makes each member that acknowledges give its time as the Deadline of its vote.
 	NeedsTime bool
 	// OmitsValues says that the records are pruned. A member that holds all of them votes as if they were complete.
@@ -176,7 +178,7 @@ type WriteTerms struct {
 // Code implements wire.Value.
 func (t *WriteTerms) Code(c *wire.Codec) {
 	hasFenceProof := t.FenceProof != identity.Signature{}
-	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields, &hasFenceProof, &t.OmitsValues)
+	c.Flags(&t.AllowsNewer, &t.NeedsTime, &t.Yields, &hasFenceProof, &t.OmitsValues, &t.RejectsTie)
 	t.Seen.Code(c)
 	t.Base.Code(c)
 	if hasFenceProof {
@@ -216,6 +218,8 @@ func (m *Write) FindContested(conflicting *record.Record) int {
 			return (isHigher || m.Yields && version.Compare(m.Seen) > 0) && conflicting.Signature != own.Signature
 		case conflicting.Role == record.RoleFence && version == own.Version() && m.FenceProof != identity.Signature{}:
 			return conflicting.Signature != m.FenceProof
+		case m.RejectsTie && conflicting.Sequence == own.Sequence && version != own.Version():
+			return true
 		case m.AllowsNewer:
 			return conflicting.Role == record.RoleFence && version.Compare(own.Version()) > 0 ||
 				own.Role == record.RolePromise && version.IsRevocation()

@@ -85,6 +85,8 @@ func (v *Replica) findConflicting(held registers, r *record.Record, terms messag
 		return stored
 	case terms.AllowsNewer && fence.Version.Compare(version) > 0:
 		return fence
+	case terms.RejectsTie && isTieOrOlder && stored.Version.Sequence == r.Sequence:
+		return stored
 	case terms.AllowsNewer:
 	case highest.Version != version:
 		return highest
