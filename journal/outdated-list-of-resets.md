@@ -15,7 +15,7 @@ A new or copied store grants no lease until one of these confirms its list (`coo
 | Source | Why it counts |
 |---|---|
 | Another supervisor that grants leases | The loader of such a reset waits for all supervisors |
-| More than f members that hold a lease | A replaced group has none once its range is open. Each grant names the member's last reset |
+| In every group, more than f members that hold a lease | A replaced group has none once its range is open. Each grant names the member's last reset |
 | Any `ring reset` | The root key has just signed the list. The command now merges and updates the list in `root.key.signed.toml`, which also fixes T15 |
 
 A network without a root key has no resets, and needs no confirmation.
@@ -25,25 +25,34 @@ My first version asked the members only a whole lease after the restore, since a
 That failed `TestPromisesHoldUnderFaults`, which kills all processes soon after a restore. The members are now asked at once. Such a reset is still in its wait,
 and its loader repeats its request throughout the five minutes of relearning. `WITHOUT_REPEATED_REQUEST` shows that the rule depends on that.
 
-**Cost.** If the supervisor's store is lost and every group is interrupted before the supervisor has reached it, the network is read-only until the operator resets one range,
+**Cost.** If the supervisor's store is lost and a group is interrupted before the supervisor has reached it, interrupted groups are read-only until the operator resets one range,
 which loses nothing. `ring status` says so. It used to resume after five minutes. That cannot be kept: the supervisor sees the same in both cases, even after it has
 learned a reset from the peers, since a further one may have replaced those too. So `TestSupervisorFromItsKeyLetsNoReplacedQuorumWrite` now ends with that step.
 
 **Tests.** `TestSupervisorFromAnOutdatedFileLetsNoReplacedQuorumWrite`, `TestRunningGroupOrAResetOfOneRangeConfirmsARestoredSupervisor` and
 `TestResetFromAnOutdatedNetworkFileKeepsTheEarlierResets`.
 
-## The fix of T10 is incomplete
+## The first fix let one group confirm the ring
 
-A model tester lost a saved write on real processes after the fix, in 2 of 2 runs with groups of four. A whole group W is cut off and keeps running, while the members of a group R are down.
+A model tester lost a saved write on real processes after the first fix, in 2 of 2 runs with groups of four. A whole group W is cut off and keeps running, while the members of a group R are down.
 The operator rolls R back with `--members-gone`, and the new group saves a value. All peers that know the reset then fail, and the supervisor is restored from the earlier backup where W reaches it.
 R's old members start, and save a write 31 s later (local timing). It is lost when the others return. If W was down instead of cut off, the write is refused.
 
-**Cause,** from reading. `checkConfirmation` asks any writable group, and its answer confirms the whole ring. Leases that a group has renewed by itself show only that *it* was not replaced.
-`spec/fence.pml` has one group, so it could not show that. Dropping the assumption that a new store has the newest network file was wrong, and the guarantees have it again.
+**Cause.** `checkConfirmation` asked any writable group, and its answer confirmed the whole ring. Leases that a group has renewed by itself show only that *it* was not replaced.
+`spec/fence.pml` had one group, so it could not show that. It now has a second, and the old rule is `WEAK_ONE_GROUP_CONFIRMS`.
 
-**Next to try,** as the tester suggests; untested. Let a group's leases confirm only its own range, so that the supervisor grants leases for each group separately. Give the model a second group first.
+**Fix.** A group confirms only its own range, and the supervisor grants leases once the confirmed ranges cover the ring. It asks eight groups at a time, from its start, so writes resume as early as before.
 
-**Test.** `TestKnownBugGroupThatMissedAResetConfirmsAnOutdatedSupervisor` is an expected failure, with the tester's control.
+| Option | Verdict |
+|---|---|
+| Leases for each confirmed range, as the tester suggested | Not built. Requests, replies and registrations would need prefixes. A range that cannot confirm needs the operator anyway, so this helps only a second range that is interrupted meanwhile |
+| A majority of the groups confirms the ring | Wrong. A partition can hide a reset from any number of groups |
+| **All groups confirm** | Built. No message changes |
+
+**Cost.** One interrupted group now suffices to need the operator's reset after a restore; it used to take all of them. That cannot be avoided for that group:
+in the tester's history, the supervisor sees exactly what it sees after a power cut of R alone. A restart of the supervisor before the last confirmation repeats all of them.
+
+**Test.** `TestGroupThatMissedAResetConfirmsNoOutdatedSupervisor`, which was the expected failure. `TestPromisesHoldUnderFaults` and `TestPromisesHoldInPartitions` pass.
 
 ## What else stays open
 

@@ -12,20 +12,19 @@ a lost value. A small network with one host or time source violates that assumpt
 | The member's monotonic clock | Chosen. No time source steps it |
 
 **Fix.** A member erases values and drops blobs by the lowest of its measurements of the last 16 list intervals, four hours by default, each advanced by its monotonic clock.
-So a member that has measured the right time erases nothing by a step forward until that has lasted so long, and ordinary erasure goes on meanwhile. Which blobs a member still *needs* follows the latest measurement, as before.
-That is reversible, and a member that lagged in it would refuse to sign the checkpoints of the others.
+So a member that has measured the right time erases nothing by a step forward until that has lasted so long, and ordinary erasure goes on meanwhile.
 
 **Cost.** A suspend and a correction of slow clocks look like such a step. For four hours after one, that member erases late by the length of the step.
 
 **What remains.**
 
-- Clocks that stay fast for longer erase the values: `TestKnownBugClocksThatStayFastEraseLiveValues`. So does a member whose first measurement after its start is wrong.
+- Clocks that stay fast for longer erase the values: `TestKnownBugClocksThatStayFastEraseLiveValues`. So does a group most of whose members start together with the wrong time.
   The first version of the test showed that, because it stepped the clocks just after the start. Such a run equals one after a long power cut, in which the values must be erased.
 - Reads say "expired" meanwhile: `TestKnownBugMajorityOfFastClocksReportsALiveValueAsExpired`. [A reader has no better clock](expiry-majority.md).
 
 **Tests.** `TestStepOfAllClocksErasesNoLiveValueWhileItIsRecent` failed before the fix. `TestRangeWorksAfterAllClocksWereFast` now requires the value. Its checks of the range after a loss moved to the expected failure.
 
-## The fix is incomplete
+## The first fix did not cover newcomers
 
 A model tester lost live values on real processes by a step that was shorter than the hold. 40 peers in two groups of 7 started with equal clocks, and none restarted.
 All clocks stepped forward by an hour, and were corrected. In the failing runs, 6 to 18 of 40 values stayed unavailable, and in one, 14 of 40 blobs were "not found".
@@ -44,8 +43,22 @@ One run with 30 peers in four groups lost nothing either.
 
 - A peer without slots or records never measures (`pruneStore`). Its first measurement is therefore wrong although it started with the right time, and it erases at once.
 - `MayBePruned` accepts an erased copy by `HasPassed`, which uses the latest measurement, and after the correction by the claims of a majority. An erased copy has the same version, so it is not repaired. Rotation then removes the last holders.
+- A member *needed* blobs by its latest measurement, so a newcomer did not even copy them. I had taken that for reversible, but rotation removes the holders.
 
-**Next to try,** as the tester suggests; untested. Seed `earlier` for idle peers, use the held cutoff in `HasPassed`, and fetch the value of an erased record that is live again.
+**Fix.** The hold belongs to the group (`pruning/hold.go`). With its first measurement, and with each that is ahead of its earlier ones, a peer asks the members how far they lag and for how much longer.
+It takes over what most of those that have measured report, and more than f. That hold delays its erasure, decides which blobs it needs, and which erased records it accepts.
+Only the remaining time is passed on, so churn cannot extend a hold. A member's own hold still delays only its own erasure: after a suspend it must not wait for blobs that the others have dropped.
 
-**Test.** `TestKnownBugRotationDuringAStepOfAllClocksErasesLiveValues` is an expected failure, with a control. The loss depends on how many members rotate:
-a first version, with 28 peers and a group of 7, showed it with two of three seeds. The test has 40 peers and a group of 4.
+| Option | Verdict |
+|---|---|
+| Idle peers measure too, as the tester suggested | Not built. It misses peers that start during the step, and the blobs |
+| No erasure in the first four hours after a start | Not built. It breaks the 6 hours of erasure after every restart, and a peer that restarts often would never erase |
+| The hold of f + 1 members | Rejected. The colluders and one resumed laptop could make a newcomer wait for dropped blobs |
+| The hold of half of the members | Failed `TestHoldOfASuspendedMinorityIsNotTakenOver`: three of the six others were enough |
+| **The hold of most members** | Built |
+
+**Cost.** Two new messages. One request to each member of one group at a peer's first measurement, and at each measurement for four hours after a step or a suspend.
+After a correction of slow clocks, or a suspend of most members, newcomers erase late too, until the hold ends. `spec/blob.pml` has no steps of all clocks, so only tests cover this rule.
+
+**Tests.** `TestRotationDuringAStepOfAllClocksErasesNoLiveValue` was the expected failure. Without the fix, `TestNewcomersDuringAStepOfAllClocksCopyAndKeepLiveValues` keeps 5, 0 and 0 of 8 copies with 6, 12 and 40 peers,
+and `TestMembersThatRestartDuringAStepOfAllClocksTakeOverTheRestOfTheHold` none of 14.
