@@ -3,12 +3,15 @@ package pollen
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/host/daemon"
 )
 
 func TestChunkWindowFollowsTheLink(t *testing.T) {
@@ -92,5 +95,34 @@ func TestHandlerThatEndsInTheLastIntervalIsAcknowledged(t *testing.T) {
 		})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Equal(t, []EntryID{{1}}, acknowledged)
+	})
+}
+
+func TestHandlersThatOutlastTheTimeoutDrainAnInbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		progress, remaining := inboxProgress{handled: daemon.NewHandledEntries()}, []Entry{{ID: EntryID{1}}, {ID: EntryID{2}}, {ID: EntryID{3}}}
+		var handled []EntryID
+		for callIndex := range 4 {
+			require.NotEmpty(t, remaining)
+			// A listing has no fixed order.
+			slices.Reverse(remaining)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			err := progress.resumeEntries(ctx, slices.Clone(remaining), func(entry Entry) error {
+				time.Sleep(6 * time.Second)
+				handled = append(handled, entry.ID)
+				return nil
+			}, func(ids []EntryID) error {
+				time.Sleep(300 * time.Millisecond)
+				if ctx.Err() == nil {
+					remaining = slices.DeleteFunc(remaining, func(entry Entry) bool { return slices.Contains(ids, entry.ID) })
+				}
+				return ctx.Err()
+			})
+			cancel()
+			require.Equal(t, callIndex < 3, errors.Is(err, context.DeadlineExceeded))
+			require.Len(t, remaining, 3-callIndex)
+		}
+		require.ElementsMatch(t, []EntryID{{1}, {2}, {3}}, handled)
+		require.Zero(t, progress.handled.Len())
 	})
 }

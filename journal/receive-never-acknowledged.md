@@ -23,7 +23,21 @@ The IDs of a failed acknowledgement join the next one, and only a failure after 
 
 **Cost.** JavaScript's handlers pause for each acknowledgement, at most 0.5 s in each second.
 
-**Not changed.** If one handler and its acknowledgement do not fit into the timeout (6 s of 5 s), each call reports the timeout and removes nothing, because a set timeout covers the whole call.
-
 **Tests.** `TestHandlerThatEndsInTheLastIntervalIsAcknowledged` and `clients/js/test/receive.test.js`, both in virtual time. All four cases failed before the fix.
 The tester's script and its control pass, and handlers of 4.8 s of 5 s and 9.2 s of 10 s remove one entry in each call.
+
+## One handler that outlasts the timeout
+
+If one handler and its acknowledgement did not fit into the timeout (6 s of 5 s), each call handled the same entry, reported the timeout and removed nothing.
+
+**Fix.** A client remembers the entries that it has handled until their acknowledgement succeeds. Its next call acknowledges those first, and does not handle them again.
+
+| Option | Verdict |
+|---|---|
+| Acknowledge after the deadline, and then return | Breaks the rule that a set timeout covers the whole call |
+| Acknowledge in the background | The next call lists the entry before it is removed, so each is handled twice |
+| **Leave the acknowledgement to the next call** | Built. It also ends the repetition of the entries of the last second |
+
+**Cost.** Go remembers up to 4,096 IDs. A program that opens a new client for each call still needs a timeout above the time of one handler.
+
+**Tests.** `TestHandlersThatOutlastTheTimeoutDrainAnInbox`, and JavaScript's "drains an inbox whose handlers each outlast the timeout".

@@ -106,6 +106,8 @@ export class PollenClient {
   readonly #connection: Connection;
   readonly #writer: Writer;
   readonly #writeQueue = new WriteQueue();
+  /** For each inbox name, the IDs of the entries that receiveEntries has handled and not acknowledged. */
+  readonly #unacknowledged = new Map<string, Set<string>>();
 
   private constructor(connection: Connection, status: PeerStatus) {
     this.#connection = connection;
@@ -368,7 +370,8 @@ export class PollenClient {
   /**
    * Passes each entry of the inbox name to handle, and acknowledges those for which it does not throw. The others stay for the
    * next call, which then fails with the first error. The entries of an incomplete listing are handled too. It acknowledges as
-   * it goes, and stops at the timeout, so repeated calls drain any backlog.
+   * it goes, and stops at the timeout, so repeated calls drain any backlog. If the acknowledgement of an entry fails, the next
+   * call of this client repeats only that.
    */
   async receiveEntries(name: string, handle: (entry: Entry) => unknown, options: RequestOptions = {}): Promise<void> {
     rejectKey(options);
@@ -377,7 +380,13 @@ export class PollenClient {
       handle,
       acknowledge: (ids, options) => this.acknowledgeEntries(name, ids, options),
     };
-    await runReceive(steps, new Deadline(options));
+    const unacknowledged = this.#unacknowledged.get(name) ?? new Set<string>();
+    try {
+      await runReceive(steps, new Deadline(options), unacknowledged);
+    } finally {
+      if (unacknowledged.size > 0) this.#unacknowledged.set(name, unacknowledged);
+      else this.#unacknowledged.delete(name);
+    }
   }
 
   /** Removes, unread, entries of the senders whose flood makes the listings of the inbox name incomplete. */

@@ -16,14 +16,23 @@ export interface ReceiveSteps {
   acknowledge: (ids: string[], options: RequestOptions) => Promise<void>;
 }
 
-/** Handles the listed entries until the deadline, acknowledges them as it goes, and throws the first error at the end. */
-export async function runReceive({ list, handle, acknowledge }: ReceiveSteps, deadline: Deadline): Promise<void> {
+/**
+ * Handles the listed entries until the deadline, acknowledges them as it goes, and throws the first error at the end.
+ * unacknowledged carries the IDs of handled entries to the next call, since a handler can outlast the deadline.
+ */
+export async function runReceive(steps: ReceiveSteps, deadline: Deadline, unacknowledged = new Set<string>()): Promise<void> {
+  const { list, handle } = steps;
+  const acknowledge = async (ids: string[], options: RequestOptions) => {
+    await steps.acknowledge(ids, options);
+    for (const id of ids) unacknowledged.delete(id);
+  };
   const errors: unknown[] = [];
   const entries = await listInHalfOfTheTime(list, deadline).catch((error) => {
     errors.push(error);
     return (error as PollenError)?.entries ?? [];
   });
-  const [handled, running] = [[] as string[], new Set<Promise<unknown>>()];
+  const [handled, running] = [[...unacknowledged], new Set<Promise<unknown>>()];
+  const unhandled = entries.filter(({ id }) => !unacknowledged.has(id));
   const intervalMs = Math.min(ACKNOWLEDGEMENT_INTERVAL_MS, deadline.isDefault ? Infinity : deadline.getRemainingMs() / 4);
   let dueAtMs = performance.now() + intervalMs;
   let handlerPause: Promise<void> | undefined;
@@ -42,7 +51,10 @@ export async function runReceive({ list, handle, acknowledge }: ReceiveSteps, de
   };
   const timer = setInterval(startAcknowledgement, intervalMs);
   try {
-    for (const entry of entries) {
+    // A synchronous handler could block this acknowledgement until the deadline again.
+    startAcknowledgement();
+    await waitAtMost(Promise.all(running), deadline.getRemainingMs() / 2);
+    for (const entry of unhandled) {
       // A synchronous handler blocks the timers and the requests, and an acknowledgement needs many turns of the event loop.
       await setImmediate();
       if (performance.now() >= dueAtMs) startAcknowledgement();
@@ -52,6 +64,7 @@ export async function runReceive({ list, handle, acknowledge }: ReceiveSteps, de
       try {
         await handle(entry);
         handled.push(id);
+        unacknowledged.add(id);
       } catch (error) {
         errors.push(error);
       }

@@ -51,3 +51,14 @@ test("repeats a failed acknowledgement, and reports only a failure of the last a
   assert.equal(ids.size, 0);
   assert.ok(acknowledge.mock.callCount() > 1);
 });
+
+test("drains an inbox whose handlers each outlast the timeout, and handles each entry once", async (t) => {
+  const { ids, steps } = createInbox(t, 6000);
+  const [handle, unacknowledged] = [t.mock.method(steps, "handle"), new Set()];
+  for (let expectedCount = 12; expectedCount > 0; expectedCount--) {
+    await assert.rejects(runReceive(steps, new Deadline({ timeoutMs: 5000 }), unacknowledged));
+    assert.equal(ids.size, expectedCount);
+  }
+  await runReceive(steps, new Deadline({ timeoutMs: 5000 }), unacknowledged);
+  assert.deepEqual([ids.size, unacknowledged.size, handle.mock.callCount()], [0, 0, 12]);
+});

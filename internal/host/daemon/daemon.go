@@ -74,11 +74,13 @@ type Daemon struct {
 	network     *ring.Network
 	node        *node.Node
 	lookupStats LookupStats
+
+	handledEntries *HandledEntries
 }
 
 // Start starts a peer or a client.
 func Start(options Options) (*Daemon, error) {
-	d := &Daemon{host: newHost(options.Logger)}
+	d := &Daemon{host: newHost(options.Logger), handledEntries: NewHandledEntries()}
 	if err := d.start(options); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
