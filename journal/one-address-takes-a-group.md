@@ -50,7 +50,7 @@ Our first version looked a new member up only in the latest list. One that had j
 **Cost.** A public network on few addresses has smaller groups than before, and the peers of one address take turns. While a short list omits peers, the supervisor draws once in each heartbeat, and discards the sample unless it is better.
 Sample requests and replies between supervisors have one more field. The shards of a supervisor of the last release are not limited until it is upgraded.
 
-**Limits.** The members' addresses are in memory. A colluder that has hidden its address when a supervisor restarts or takes over gains one further slot until its term ends. A closed network has no quota.
+**Limits.** The members' addresses are in memory. A colluder that has hidden its address when a supervisor restarts or takes over gains one further slot until its term ends. [Substitutes](substitutes.md) changed that. A closed network has no quota.
 
 **Rerun** on real processes, once: the address held at most 1 slot in 29 lists, and all records were readable once it was off.
 

@@ -41,8 +41,6 @@ It passes the fault limit only once fewer than 43 other peers hold slots. Vacanc
 
 **Tests.** `coordinator/spares_test.go` and `TestSpareGetsOnlyAVacancyThatNoOtherCandidateFills` fail without the fix. `admission/quota_test.go` has the two failures of our first version.
 
-## Still open: a group that moves to a few servers
+## Replaced in part
 
-A further model tester let 29 of 32 single addresses leave beside five servers with seven peers each. Each server stayed at 3 slots, and the range stopped with 18 members. 078f0318 keeps that group.
-`computeShare` counts the addresses of dead members, which remain members because of that share. The next thing to try is to leave out the members that a quorum has reported as failed, up to the fault limit for each address.
-That changes a safety rule, and was not attempted. `TestKnownBugServersDoNotReplaceManyDepartedAddresses` shows it.
+The budget for hidden members, and the limits above, gave way to [substitutes](substitutes.md), after a further model tester had lost a group that moved to five servers.

@@ -82,8 +82,9 @@ func (s *Supervisor) adopt(config *ring.Config) (g *group, displaced table) {
 	}
 	g, displaced = s.storeProof(proof)
 	s.writeState(groupStatePrefix+config.Prefix.String(), config)
+	s.saveMemberSources(g)
 	for _, old := range displaced {
-		s.store.SetState(groupStatePrefix+old.prefix().String(), nil)
+		s.deleteGroupState(old)
 		s.addAnchor(old.config())
 	}
 	s.removeAnchors(func(anchor *ring.Config) bool { return s.groups.isCovered(anchor.Ref) })

@@ -206,7 +206,9 @@ func (s *Supervisor) signList(g *group, drawn sample) {
 	g.candidates = admission.ArrangeCandidates(drawn.contacts[:regularCount], size)
 	g.listUsage = &listUsage{number: number, sample: g.candidates[:regularCount], sources: drawn.sources, spareCount: drawn.spareCount}
 	if drawn.spareCount > 0 {
-		g.candidates, g.sample = append(g.candidates, drawn.contacts[regularCount:]...), drawn.contacts
+		spares := drawn.contacts[regularCount : len(drawn.contacts)-len(drawn.substitutes)]
+		g.candidates, g.list.Substitutions = admission.AppendSubstitutes(append(g.candidates, spares...), drawn.substitutes)
+		g.sample = drawn.contacts
 	}
 	g.rememberSources()
 	s.extendReserve(g)

@@ -31,7 +31,7 @@ func (s *Supervisor) applyResets() {
 		}
 		s.env.Logger().Warn("range reset", "config", g.ref, "reset", s.network.Resets.FindLatest(g.prefix()).Number)
 		s.learnSealed(g.config())
-		s.store.SetState(groupStatePrefix+g.prefix().String(), nil)
+		s.deleteGroupState(g)
 	}
 	s.router.DropRevokedRoutes()
 }

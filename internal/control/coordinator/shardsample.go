@@ -35,6 +35,8 @@ type sample struct {
 	sources []admission.Source
 	// spareCount is the number of spares at the end of contacts.
 	spareCount int
+	// substitutes are the last of those spares.
+	substitutes []admission.Substitute
 	// peerCount is the number of peers that have answered, before any limit on addresses.
 	peerCount int
 	// drawnCount and answerCount include the surplus. With public peers they are weights, so that the
@@ -68,8 +70,7 @@ func (s *Supervisor) drawForGroup(g *group, count int, purpose message.SamplePur
 	if s.hasPublicPeers() {
 		draw.maxPeersPerAddress = s.countRequiredSlots(g)
 		if g != nil {
-			share := int(math.Ceil(float64(ring.CandidatesPerSlot*draw.maxPeersPerAddress) / max(1, plan.counts.Weight)))
-			draw.maxPeersPerAddress = max(share, s.newQuota(g).CountMaxHeldSlots()) + sparePeersPerAddress
+			draw.maxPeersPerAddress = s.newQuota(g).CountUsablePeers(plan.counts.Weight) + sparePeersPerAddress
 		}
 	}
 	draw.startRound()
@@ -196,10 +197,13 @@ func (d *shardDraw) finishDraw() {
 		d.onDone(d.result)
 		return
 	}
-	d.applyQuota(d.group, d.drawn, d.count, func(selected, spares []admission.Candidate) {
+	d.applyQuota(d.group, d.drawn, d.count, func(selected, spares []admission.Candidate, substitutes []admission.Substitute) {
 		switch {
 		case d.group != nil:
-			selected, d.result.spareCount = append(selected, spares...), len(spares)
+			for _, substitute := range substitutes {
+				spares = append(spares, substitute.Candidate)
+			}
+			selected, d.result.spareCount, d.result.substitutes = append(selected, spares...), len(spares), substitutes
 		case d.purpose == message.SampleForReset:
 			// The new group must be as large as the one that it replaces.
 			selected = append(selected, spares[:min(len(spares), max(0, d.countRequiredSlots(nil)-len(selected)))]...)

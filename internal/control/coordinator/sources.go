@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/format/wire"
 )
 
 // A member counts against the address from which it was sampled for as long as it holds its slot. The registry cannot
@@ -64,6 +65,54 @@ func (s *Supervisor) findMemberSources(config *ring.Config, origins table) map[i
 	return sources
 }
 
+// storedSource is the address of one member.
+type storedSource struct {
+	id     identity.ID
+	source admission.Source
+}
+
+// Code implements wire.Value.
+func (s *storedSource) Code(c *wire.Codec) {
+	s.id.Code(c)
+	wire.Uint(c, &s.source)
+}
+
+func codeStoredSources(sources *[]storedSource) wire.Value {
+	return wire.Func(func(c *wire.Codec) { wire.Slice(c, sources, ring.MaxGroupSize) })
+}
+
+// saveMemberSources stores the addresses that hold several slots of g. Otherwise one could hide its members from a restarted
+// supervisor, and get as many again.
+func (s *Supervisor) saveMemberSources(g *group) {
+	slotCounts := map[admission.Source]int{}
+	for _, source := range g.memberSources {
+		slotCounts[source]++
+	}
+	var sources []storedSource
+	for _, member := range g.config().Members {
+		if source := g.memberSources[member.ID]; source != 0 && slotCounts[source] > 1 {
+			sources = append(sources, storedSource{member.ID, source})
+		}
+	}
+	if name := sourcesStatePrefix + g.prefix().String(); len(sources) > 0 {
+		s.writeState(name, codeStoredSources(&sources))
+	} else if s.store.State(name) != nil {
+		s.store.SetState(name, nil)
+	}
+}
+
+func (s *Supervisor) restoreMemberSources(g *group) error {
+	var sources []storedSource
+	err := s.readState(sourcesStatePrefix+g.prefix().String(), codeStoredSources(&sources))
+	for _, stored := range sources {
+		if g.memberSources == nil {
+			g.memberSources = map[identity.ID]admission.Source{}
+		}
+		g.memberSources[stored.id] = stored.source
+	}
+	return err
+}
+
 // newQuota returns the quota for a list of g, or for a new group if g is nil.
 func (s *Supervisor) newQuota(g *group) *admission.Quota {
 	if g == nil {
@@ -89,8 +138,8 @@ func (s *Supervisor) countRequiredSlots(g *group) int {
 	return min(slotCount, s.network.GroupSize)
 }
 
-// applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, and its spares to onDone.
-func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func(selected, spares []admission.Candidate)) {
+// applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, and its spares and substitutes to onDone.
+func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func(selected, spares []admission.Candidate, substitutes []admission.Substitute)) {
 	hidden := s.newQuota(g).ListHiddenMembers(drawn)
 	s.findSilentPeers(admission.ListContacts(hidden), func(silent map[identity.ID]bool) {
 		// The group may have changed meanwhile.
@@ -100,9 +149,10 @@ func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount 
 		quota, slotCount := s.newQuota(g), s.countRequiredSlots(g)
 		selected := quota.Select(drawn, running, slotCount, maxCount)
 		if len(selected) == 0 {
-			onDone(selected, nil)
-		} else {
-			onDone(selected, quota.SelectSpares(drawn, running, slotCount, len(selected)))
+			onDone(nil, nil, nil)
+			return
 		}
+		spares := quota.SelectSpares(drawn, running, slotCount, len(selected))
+		onDone(selected, spares, quota.SelectSubstitutes(drawn))
 	})
 }

@@ -99,8 +99,7 @@ func TestQuotaAppliesToPublicPeersOfASupervisorWithAPrivateAddress(t *testing.T)
 	observeConfigs(c, 10*time.Minute, func(config *ring.Config) { require.LessOrEqual(t, cluster.CountMembers(config, colluders), 1) })
 }
 
-// The addresses of the departed members still count, so the servers' shares stay small.
-func TestKnownBugServersDoNotReplaceManyDepartedAddresses(t *testing.T) {
+func TestServersReplaceManyDepartedAddresses(t *testing.T) {
 	const groupSize, serverCount = 22, 3
 	c := startPublicRing(t, cluster.Options{PeerCount: groupSize, GroupSize: groupSize, MakeAddress: func(index int) netip.AddrPort {
 		if index < 2+groupSize {
@@ -116,10 +115,54 @@ func TestKnownBugServersDoNotReplaceManyDepartedAddresses(t *testing.T) {
 		c.RunFor(15 * time.Second)
 	}
 	c.RunFor(2 * time.Minute)
-	err := c.Get(cluster.BuildName(0)).Err
-	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) }, func() {
-		c.RestartPeers(departing)
-		c.WaitUntilHealthy(10 * time.Minute)
-		c.RequireAllSaved()
+	c.RequireAllSaved()
+	c.WriteAll()
+}
+
+func TestOneAddressRestoresTheQuorumOfAMajorityWithinTheFaultLimit(t *testing.T) {
+	c := startPublicRing(t, cluster.Options{PeerCount: 22, GroupSize: 22})
+	homes := slices.Clone(c.Peers)
+	carrierPeers := addPeersOnOneAddress(c, 20)
+	c.RunFor(3 * time.Minute)
+	cluster.CrashPeers(homes[12:])
+	observeConfigs(c, 3*time.Minute, func(config *ring.Config) {
+		require.LessOrEqual(t, cluster.CountMembers(config, carrierPeers), config.FaultLimit())
 	})
+	require.Len(t, listRunningMembers(c, homes[12:]), 17)
+	c.RequireAllSaved()
+	c.WriteAll()
+}
+
+// countSlotsAfterRestarts returns the slots of one address in a group of 22 that 10 others have left. Before each call
+// of restartSupervisor, its members begin to ignore the supervisor.
+func countSlotsAfterRestarts(c *cluster.Cluster, restartSupervisor func()) int {
+	homes, isHidden := slices.Clone(c.Peers), map[netip.AddrPort]bool{}
+	colluders, supervisorAddress := addPeersOnOneAddress(c, 20), c.Parameters.Supervisor.Address
+	c.DropPackets(func(from, to netip.AddrPort) bool {
+		return from == supervisorAddress && isHidden[to] || to == supervisorAddress && isHidden[from]
+	})
+	c.RunFor(3 * time.Minute)
+	cluster.CrashPeers(homes[12:])
+	c.RunFor(3 * time.Minute)
+	for range 3 {
+		for _, peer := range listRunningMembers(c, homes) {
+			isHidden[peer.Host.Address()] = true
+		}
+		c.RunFor(c.Parameters.Timing.Lease + time.Minute)
+		restartSupervisor()
+		c.RunFor(10 * time.Minute)
+	}
+	return cluster.CountMembers(c.Supervisor.Proofs()[0].Config(), colluders)
+}
+
+func TestAddressThatHidesItsMembersGainsNoSlotsFromRestartsOfTheSupervisor(t *testing.T) {
+	c := startPublicRing(t, cluster.Options{PeerCount: 22, GroupSize: 22})
+	require.LessOrEqual(t, countSlotsAfterRestarts(c, c.RestartSupervisor), 7)
+}
+
+// Only the supervisor that has listed a member knows its address. One that takes over lacks it too.
+func TestKnownBugAddressThatHidesItsMembersGainsSlotsFromARestoredSupervisor(t *testing.T) {
+	c := startPublicRing(t, cluster.Options{PeerCount: 22, GroupSize: 22})
+	backup := c.SupervisorDisk.Snapshot()
+	knownbug.ExpectMiss(t, "slots of the address", countSlotsAfterRestarts(c, func() { c.RestoreSupervisor(backup) }), 7, 10)
 }

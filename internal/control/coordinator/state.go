@@ -16,6 +16,7 @@ const (
 	unconfirmedStateName = "supervisor/unconfirmed-resets"
 	listNumberStateName  = "supervisor/list-number"
 	groupStatePrefix     = "supervisor/group/"
+	sourcesStatePrefix   = "supervisor/member-sources/"
 	orderStatePrefix     = "supervisor/order/"
 	sentOrderStatePrefix = "supervisor/sent-order/"
 	anchorStatePrefix    = "supervisor/anchor/"
@@ -168,5 +169,10 @@ func (s *Supervisor) restoreGroup(name string) error {
 	if len(config.Predecessors) == 0 && !s.network.Resets.IsReplaced(config.Ref) {
 		s.deliverToAll(g)
 	}
-	return nil
+	return s.restoreMemberSources(g)
+}
+
+func (s *Supervisor) deleteGroupState(g *group) {
+	s.store.SetState(groupStatePrefix+g.prefix().String(), nil)
+	s.store.SetState(sourcesStatePrefix+g.prefix().String(), nil)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 
 	"pollen.example/pollen/internal/format/identity"
@@ -10,7 +11,7 @@ import (
 // Weights only order a sample. Once it has used up the small addresses, all further peers would come from the large
 // ones, and so would each list's next members. So a public address gets one slot of a group, and a subnet
 // MaxSubnetWeight. Only a group that has more slots than that can fill gets more peers of each. Further peers are spares, which
-// get only a vacant slot that nobody else can fill.
+// get only a vacant slot that nobody else can fill, or substitutes, which get only that of one member.
 
 // Candidate is a peer with the address that has made it eligible.
 type Candidate struct {
@@ -124,55 +125,38 @@ func (q *Quota) Select(drawn, runningMembers []Candidate, slotCount, maxCount in
 }
 
 // SelectSpares returns the further peers of drawn for a list that has listedCount, those of the addresses with the fewest first.
-// An address may have an equal share of two peers for each slot, or as many as it holds slots, so that it can replace its members.
+// An address may have an equal share of two peers for each slot. Its running members are listed even beyond that.
 func (q *Quota) SelectSpares(drawn, runningMembers []Candidate, slotCount, listedCount int) (spares []Candidate) {
 	maxCount := ring.CandidatesPerSlot*slotCount - listedCount
 	if maxCount <= 0 {
 		return nil
 	}
-	var candidates []Candidate
 	for _, peer := range slices.Concat(runningMembers, drawn) {
-		if _, isMember := q.memberSources[peer.Contact.ID]; !isMember {
-			candidates = append(candidates, peer)
-		} else if q.Take(peer, slotCount) {
+		if _, isMember := q.memberSources[peer.Contact.ID]; isMember && q.Take(peer, slotCount) {
 			spares = append(spares, peer)
 		}
 	}
-	share := q.computeShare(drawn, ring.CandidatesPerSlot*slotCount)
-	excessBudget := q.computeExcessBudget(share, slotCount)
-	for peersPerAddress := 1; peersPerAddress <= ring.CandidatesPerSlot*slotCount && len(spares) < maxCount; peersPerAddress++ {
-		for _, peer := range candidates {
-			heldCount, isExcess := q.held[peer.Source], q.seated[peer.Source] >= share
-			isAllowed := q.listed[peer.Source] < max(share, heldCount) && (!isExcess || heldCount >= share && excessBudget > 0) &&
-				q.listed[peer.Source.getSubnet()] < max(share*MaxSubnetWeight, q.held[peer.Source.getSubnet()])
-			if isAllowed && len(spares) < maxCount && q.Take(peer, peersPerAddress) {
-				spares = append(spares, peer)
-				if isExcess {
-					excessBudget--
-				}
+	return append(spares, q.takeEvenly(drawn, q.computeShare(drawn, ring.CandidatesPerSlot*slotCount), maxCount-len(spares))...)
+}
+
+// takeEvenly takes up to maxCount of drawn within maxPeersPerAddress, those of the addresses with the fewest first.
+func (q *Quota) takeEvenly(drawn []Candidate, maxPeersPerAddress, maxCount int) (taken []Candidate) {
+	for peersPerAddress := 1; peersPerAddress <= maxPeersPerAddress; peersPerAddress++ {
+		for _, peer := range drawn {
+			if len(taken) < maxCount && q.Take(peer, peersPerAddress) {
+				taken = append(taken, peer)
 			}
 		}
 	}
-	return spares
+	return taken
 }
 
-// computeExcessBudget returns the number of spares for the addresses that hold share slots or more. Their silent members may still
-// run, so a spare may add a slot. Together they stay within the fault limit, unless the group already depends on them.
-func (q *Quota) computeExcessBudget(share, slotCount int) int {
-	budget := computeFaultLimit(slotCount)
-	for _, member := range q.members {
-		if q.held[member.Source] >= share {
-			budget--
-		}
+// CountUsablePeers returns the most peers of one address that a list can name, if the registry has weight addresses.
+func (q *Quota) CountUsablePeers(weight float64) int {
+	maxCount := int(math.Ceil(float64(ring.CandidatesPerSlot*len(q.members)) / max(1, weight)))
+	if maxCount > 1 {
+		maxCount = max(maxCount, computeFaultLimit(len(q.members)))
 	}
-	if budget < 0 {
-		return slotCount
-	}
-	return budget
-}
-
-// CountMaxHeldSlots returns the most slots that one address holds.
-func (q *Quota) CountMaxHeldSlots() (maxCount int) {
 	for _, member := range q.members {
 		maxCount = max(maxCount, q.held[member.Source])
 	}

@@ -22,36 +22,111 @@ func makePeers(kind byte, firstAddress, addressCount, peerCount int) (peers []Ca
 	return peers
 }
 
-func listNewPeers(members, drawn []Candidate) []Candidate {
+// listNewPeers returns the peers of a list that are no members. Those that may fill any vacancy have no MemberID.
+func listNewPeers(members, drawn []Candidate) (peers []Substitute) {
 	quota := NewQuota(members)
 	selected := quota.Select(drawn, nil, len(members), ring.MaxCandidates)
-	selected = append(selected, quota.SelectSpares(drawn, nil, len(members), len(selected))...)
-	return slices.DeleteFunc(selected, func(peer Candidate) bool { return slices.Contains(members, peer) })
+	for _, peer := range append(selected, quota.SelectSpares(drawn, nil, len(members), len(selected))...) {
+		if !slices.Contains(members, peer) {
+			peers = append(peers, Substitute{Candidate: peer})
+		}
+	}
+	return append(peers, quota.SelectSubstitutes(drawn)...)
+}
+
+// decliningGroup is a full group whose members other than running have left. Only those slots become vacant.
+type decliningGroup struct {
+	running, departed, joined []Candidate
+	// idle holds the running peers without a slot.
+	idle []Candidate
+}
+
+func newDecliningGroup(running, idle []Candidate) *decliningGroup {
+	return &decliningGroup{running: running, departed: makePeers(1, 50, ring.MaxGroupSize-len(running), 1), idle: idle}
+}
+
+func (g *decliningGroup) listMembers() []Candidate {
+	return slices.Concat(g.running, g.departed, g.joined)
+}
+
+func (g *decliningGroup) fillVacancies(listed []Substitute) {
+	for _, peer := range slices.Backward(listed) {
+		isReplaced := func(member Candidate) bool {
+			return peer.MemberID == identity.ID{} || peer.MemberID == member.Contact.ID
+		}
+		if index := slices.IndexFunc(g.departed, isReplaced); index >= 0 {
+			g.departed, g.joined = slices.Delete(g.departed, index, index+1), append(g.joined, peer.Candidate)
+			g.idle = slices.DeleteFunc(g.idle, func(other Candidate) bool { return other == peer.Candidate })
+		}
+	}
 }
 
 // countCollectedSlots returns the slots that addressCount addresses hold after 20 lists, if their members ignore the supervisor.
 // The members of the full group other than running have left.
 func countCollectedSlots(t *testing.T, running []Candidate, addressCount int) int {
-	departed, hidden, colluders := makePeers(1, 50, ring.MaxGroupSize-len(running), 1), []Candidate{}, makePeers(2, 100, addressCount, 100)
+	g := newDecliningGroup(running, makePeers(2, 100, addressCount, 100))
 	for range 20 {
-		for _, peer := range listNewPeers(slices.Concat(running, departed, hidden), slices.Concat(running, colluders)) {
-			if len(departed) > 0 {
-				departed, hidden = departed[1:], append(hidden, peer)
-				colluders = slices.DeleteFunc(colluders, func(other Candidate) bool { return other == peer })
-			}
-		}
+		g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(running, g.idle)))
 	}
-	require.NotEmpty(t, hidden)
-	return len(hidden)
+	require.NotEmpty(t, g.joined)
+	return len(g.joined)
 }
 
 func TestAddressesThatHideTheirMembersStayWithinTheFaultLimit(t *testing.T) {
 	require.LessOrEqual(t, countCollectedSlots(t, makePeers(0, 0, 34, 1), 2), 21)
 }
 
-func TestKnownBugAddressThatHidesItsMembersCollectsVacanciesBesideLargeServers(t *testing.T) {
-	running := slices.Concat(makePeers(0, 0, 18, 1), makePeers(3, 200, 2, 11))
-	knownbug.ExpectMiss(t, "slots of the address", countCollectedSlots(t, running, 1), 21, ring.MaxGroupSize-len(running))
+func TestAddressThatHidesItsMembersStaysWithinTheFaultLimitBesideLargeServers(t *testing.T) {
+	require.LessOrEqual(t, countCollectedSlots(t, slices.Concat(makePeers(0, 0, 18, 1), makePeers(3, 200, 2, 11)), 1), 21)
+}
+
+func TestAddressesThatFallSilentInTurnStayWithinTheFaultLimit(t *testing.T) {
+	g := newDecliningGroup(makePeers(0, 0, 34, 1), makePeers(2, 100, 2, 100))
+	for index := range 20 {
+		silentSource := makePeers(2, 100, 2, 1)[index%2].Source
+		drawn := slices.DeleteFunc(slices.Concat(g.running, g.joined, g.idle), func(peer Candidate) bool { return peer.Source == silentSource })
+		g.fillVacancies(listNewPeers(g.listMembers(), drawn))
+	}
+	require.LessOrEqual(t, len(g.joined), 21)
+}
+
+func TestListForOutdatedMembersAddsNoFurtherSubstitutes(t *testing.T) {
+	g := newDecliningGroup(makePeers(0, 0, 34, 1), makePeers(2, 100, 1, 100))
+	members := g.listMembers()
+	for range 2 {
+		g.fillVacancies(listNewPeers(members, slices.Concat(g.running, g.idle)))
+	}
+	require.LessOrEqual(t, len(g.joined), 21)
+}
+
+func TestColludersOnOneSideOfAPartitionStayWithinTheFaultLimit(t *testing.T) {
+	colluders := makePeers(3, 100, 5, 1)
+	for honestCount := range ring.MaxGroupSize - len(colluders) {
+		g := newDecliningGroup(slices.Concat(makePeers(0, 150, honestCount, 1), colluders), makePeers(2, 100, len(colluders), 40))
+		g.departed = makePeers(1, 0, len(g.departed), 1)
+		// A minority can use no list. On the other side, the last one fills all vacancies.
+		for range 1 + 5*(len(g.running)/33) {
+			g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(g.running, g.joined, g.idle)))
+		}
+		require.LessOrEqual(t, len(colluders)+len(g.joined), 21, "%d honest members", honestCount)
+	}
+}
+
+func TestThreeServersKeepTheQuorumWhileAllOtherAddressesLeave(t *testing.T) {
+	g := newDecliningGroup(makePeers(0, 0, ring.MaxGroupSize, 1), makePeers(2, 100, 3, 30))
+	for len(g.running) > 0 {
+		g.running, g.departed = g.running[4:], append(g.departed, g.running[:4]...)
+		require.GreaterOrEqual(t, len(g.running)+len(g.joined), 43)
+		g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(g.running, g.joined, g.idle)))
+	}
+}
+
+func TestKnownBugSlotsStayVacantBesideTheIdlePeersOfOneAddress(t *testing.T) {
+	g := newDecliningGroup(makePeers(0, 0, 44, 1), makePeers(2, 100, 1, 24))
+	for range 20 {
+		g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(g.running, g.joined, g.idle)))
+	}
+	knownbug.ExpectMiss(t, "vacant slots", len(g.departed), 0, 15)
 }
 
 func TestServersOnWhichAGroupDependsGetASpareForEachFailedMember(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	ListsPerTerm = 16
 
 	listDomain = "pollen candidate list v1\x00"
+	// substitutionsFlag is set in the encoded orders of a list that has Substitutions.
+	substitutionsFlag = 1 << 32
 )
 
 // Resize is the supervisor's order to change the prefix of a group.
@@ -47,7 +49,21 @@ type CandidateList struct {
 	unusedOrders uint32
 	// Candidates holds CandidatesPerSlot entries for each of the Size slots, then the reserve.
 	Candidates []Contact
-	Signature  identity.Signature
+	// Substitutions restrict some candidates of the reserve.
+	Substitutions []Substitution
+	Signature     identity.Signature
+}
+
+// Substitution makes a candidate a substitute, which can get only the vacant slot of one member.
+type Substitution struct {
+	CandidateIndex uint16
+	MemberID       identity.ID
+}
+
+// Code implements wire.Value.
+func (s *Substitution) Code(c *wire.Codec) {
+	wire.Uint(c, &s.CandidateIndex)
+	s.MemberID.Code(c)
 }
 
 // GetNumber returns Number, or 0 for a nil list.
@@ -82,13 +98,23 @@ func (l *CandidateList) codeContent(c *wire.Codec) {
 	l.Prefix.Code(c)
 	wire.Uint(c, &l.Number)
 	wire.Uint(c, &l.Size)
-	orders := l.unusedOrders<<8 | uint32(l.Resize)
+	orders := uint64(l.unusedOrders)<<8 | uint64(l.Resize)
+	if len(l.Substitutions) > 0 {
+		orders |= substitutionsFlag
+	}
 	wire.Uint(c, &orders)
 	if c.IsDecoding() {
-		l.unusedOrders, l.Resize = orders>>8, Resize(orders)
+		l.unusedOrders, l.Resize = uint32(orders)>>8, Resize(orders)
 	}
 	wire.Slice(c, &l.Candidates, MaxCandidates)
 	c.Require(l.Size > 0 && l.Size <= MaxGroupSize && len(l.Candidates) >= l.ReserveStart(), "invalid list size")
+	if orders >= substitutionsFlag {
+		wire.Slice(c, &l.Substitutions, MaxGroupSize)
+		c.Require(orders>>32 == 1 && len(l.Substitutions) > 0, "invalid list flags")
+	}
+	for _, substitution := range l.Substitutions {
+		c.Require(int(substitution.CandidateIndex) < len(l.Candidates), "substitute index outside the list")
+	}
 }
 
 // Code implements wire.Value.

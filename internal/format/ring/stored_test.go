@@ -43,3 +43,19 @@ func TestStoredProofAndListWithACertificateLifetimeStayValid(t *testing.T) {
 	require.NoError(t, list.Verify(network))
 	require.Equal(t, ring.ResizeSplit, list.Resize)
 }
+
+func TestSignatureOfAListCoversItsSubstitutions(t *testing.T) {
+	key := identity.NewKey(identity.Seed{1})
+	network := &ring.Network{ID: [32]byte{1}, Supervisor: ring.Contact{ID: key.ID()}, GroupSize: 1}
+	list := ring.CandidateList{Size: 1, Candidates: make([]ring.Contact, 3), Substitutions: []ring.Substitution{{CandidateIndex: 2, MemberID: identity.ID{7}}}}
+	list.Sign(network.ID, key)
+	var decoded ring.CandidateList
+	require.NoError(t, wire.Decode(wire.Encode(&list), &decoded))
+	require.Equal(t, list.Substitutions, decoded.Substitutions)
+	require.NoError(t, decoded.Verify(network))
+
+	decoded.Substitutions = nil
+	require.Error(t, decoded.Verify(network))
+	list.Substitutions[0].CandidateIndex = 3
+	require.ErrorContains(t, wire.Decode(wire.Encode(&list), new(ring.CandidateList)), "substitute index")
+}

@@ -115,7 +115,10 @@ func (a *Assignment) replaceVacant(vacant ring.Slots, endingTermCount, replaceme
 		if len(a.Chosen) >= replacementLimit {
 			return
 		}
-		member, found := a.takeReplacement(slot, endingTermCount)
+		member, found := a.takeSubstitute(slot)
+		if !found {
+			member, found = a.takeReplacement(slot, endingTermCount)
+		}
 		if !found {
 			member, found = a.takeSpare()
 		}
@@ -254,9 +257,22 @@ func (a *Assignment) takeFromReserve() (ring.Member, bool) {
 	return ring.Member{}, false
 }
 
-// takeSpare returns the first available candidate of the reserve, spares included.
+// takeSubstitute returns the substitute for the member in slot. It precedes the other candidates, which the other vacancies need.
+func (a *Assignment) takeSubstitute(slot int) (ring.Member, bool) {
+	for _, substitution := range a.list.Substitutions {
+		if substitution.MemberID == a.Next.Members[slot].ID {
+			return a.takeAny(int(substitution.CandidateIndex))
+		}
+	}
+	return ring.Member{}, false
+}
+
+// takeSpare returns the first available candidate of the reserve, spares included and substitutes excluded.
 func (a *Assignment) takeSpare() (ring.Member, bool) {
 	for index := a.list.ReserveStart(); index < len(a.list.Candidates); index++ {
+		if slices.ContainsFunc(a.list.Substitutions, func(s ring.Substitution) bool { return int(s.CandidateIndex) == index }) {
+			continue
+		}
 		if member, taken := a.takeAny(index); taken {
 			return member, true
 		}

@@ -120,3 +120,17 @@ func TestSpareGetsOnlyAVacancyThatNoOtherCandidateFills(t *testing.T) {
 	next := assignSlots(config, list, &message.Proposal{Vacant: 0b0110}, 4).Next
 	require.Equal(t, []identity.ID{regular, spare}, []identity.ID{next.Members[1].ID, next.Members[2].ID})
 }
+
+func TestSubstituteGetsOnlyTheVacantSlotOfItsMember(t *testing.T) {
+	config, list := buildGroup(4), buildList(11, 4, 2)
+	for index := range list.ReserveStart() {
+		list.Candidates[index].ID = config.Members[index%4].ID
+	}
+	substitute, spare := list.Candidates[8].ID, list.Candidates[9].ID
+	list.Substitutions = []ring.Substitution{{CandidateIndex: 8, MemberID: config.Members[1].ID}}
+	require.Equal(t, []uint16{9}, assignSlots(config, list, &message.Proposal{Vacant: 0b1101}, 4).Chosen)
+
+	next := assignSlots(config, list, &message.Proposal{Vacant: 0b0110}, 4).Next
+	require.Equal(t, []identity.ID{substitute, spare}, []identity.ID{next.Members[1].ID, next.Members[2].ID})
+	require.Equal(t, []uint16{9}, assignSlots(config, list, &message.Proposal{Vacant: 0b0010, Skipped: []uint16{8}}, 4).Chosen)
+}

@@ -68,11 +68,10 @@ func (n *smallNetwork) drawList() *ring.CandidateList {
 	running := slices.DeleteFunc(quota.ListHiddenMembers(drawn), isSilent)
 	contacts := admission.ListContacts(quota.Select(drawn, running, n.config.Size(), admission.CountListSamples(ring.MaxGroupSize)))
 	list := &ring.CandidateList{Number: n.config.ListNumber + 1, Size: uint8(min(len(contacts), ring.MaxGroupSize))}
-	for _, candidate := range admission.ArrangeCandidates(contacts, int(list.Size)) {
+	spares := admission.ListContacts(quota.SelectSpares(drawn, running, n.config.Size(), len(contacts)))
+	contacts, list.Substitutions = admission.AppendSubstitutes(append(admission.ArrangeCandidates(contacts, int(list.Size)), spares...), quota.SelectSubstitutes(drawn))
+	for _, candidate := range contacts {
 		list.Candidates = append(list.Candidates, *candidate)
-	}
-	for _, spare := range quota.SelectSpares(drawn, running, n.config.Size(), len(contacts)) {
-		list.Candidates = append(list.Candidates, *spare.Contact)
 	}
 	return list
 }

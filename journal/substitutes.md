@@ -1,0 +1,43 @@
+# A peer beyond its quota replaces one named member (N24, issue 50)
+
+**Found by** model testers of the [spares](quota-starves-groups.md), the first and third case on real processes.
+
+| Symptom | Cause |
+|---|---|
+| 29 of 32 single addresses left beside five servers with seven peers each. The range stopped with 18 members, and 078f0318 keeps it | The share counted the addresses of dead members, which stayed members because of that share |
+| Beside two large servers, one address whose members ignored the supervisor collected 24 of 64 slots | An address got a spare for each of its silent members, and a spare could take any vacancy |
+| A group stayed at 47 members beside 21 idle peers of one carrier address | The first cause |
+
+**The common cause.** The supervisor had to guess whether a silent member was dead. One guess starves a group, and the other feeds an attacker. The group knows, because a majority reports each vacancy.
+
+**Fix** (`admission/substitutes.go`). The supervisor no longer guesses. A peer beyond its share is a *substitute*: the list names one silent member, and the planner gives it that member's vacant slot or none.
+
+- An address can always substitute its own members, which never adds a slot. The budget for hidden members is deleted.
+- While fewer than 49 of 64 peers would run, and a majority of the members answers the supervisor, the other silent members get substitutes too, in equal shares and up to the fault limit for each address.
+- The members of the largest addresses are named first. So a member that hides uses up a substitute, and gains nothing.
+
+Substitutes therefore bring colluders to at most 49 slots minus the running honest members. A partition that leaves a majority adds at most 16. We chose 49 because 5% of the addresses of a small network hold up to 5 slots.
+
+Writing that down showed one more way: after a restart, the supervisor had forgotten the addresses of hidden members, and one address reached 8 of 22 slots. It now stores the addresses that hold several slots.
+
+## What we rejected
+
+All on paper.
+
+| Option | Why not |
+|---|---|
+| Divide twice the slots among the running addresses only | Three servers beside 17 homes get 7 slots each, and the group stops with 38 members |
+| Leave out the members that a quorum has reported, which was the lead | A colluder lets itself be reported, and returns once the list is signed. It also needs the reports at the supervisor |
+| Ordinary spares up to 49 running peers | Two addresses fall silent in turn. A list that is signed before the supervisor learns of an epoch also doubles the gain |
+| Fill all vacancies, up to the fault limit for each address | One address of 45 holds 20 slots, and any two capture the group |
+| Count members with an unknown address against every address | After a takeover, 15 dead homes would stop three servers with 10 slots each, without any attacker |
+
+**Cost.** A list with substitutes has a new field, so 078f0318 cannot open a data directory that holds one. Other lists keep their encoding.
+In a network with under 128 addresses, the supervisor challenges up to 24 peers of an address for a list, where it took about 5.
+
+**Limits.** Up to 15 slots stay vacant, so the third case now keeps 49 members, not 64. A group needs three addresses to keep its quorum, because two would each exceed the fault limit.
+A supervisor that takes over, or starts from a backup, does not know the addresses of hidden members. A sequence of partitions, each with a majority of the last group, looks like a migration, and several addresses together can then pass the fault limit.
+
+**Tests.** `TestServersReplaceManyDepartedAddresses`, `TestOneAddressRestoresTheQuorumOfAMajorityWithinTheFaultLimit` and `TestAddressThatHidesItsMembersGainsNoSlotsFromRestartsOfTheSupervisor` fail without the fix.
+`admission/quota_test.go` has the attacks above, and the former expected failure of the second case. All 46 results of the placement model are unchanged.
+Still open: `TestKnownBugSlotsStayVacantBesideTheIdlePeersOfOneAddress` and `TestKnownBugAddressThatHidesItsMembersGainsSlotsFromARestoredSupervisor`.
