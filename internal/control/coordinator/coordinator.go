@@ -161,6 +161,7 @@ func New(options Options) (*Supervisor, error) {
 	s.Transport = transport.New(s.tunnel, s.key, network.ID, transport.Options{
 		UploadLimit: cmp.Or(options.UploadLimit, DefaultUploadLimit), MaxLinks: admission.MaxEntries, MaxUnknownSenderDelay: maxUnknownSenderDelay,
 	})
+	s.Transport.DisableSuppression()
 	s.tunnel.Attach(s.Transport)
 	s.gate, s.sampler = admission.NewGate(s.registry, e.Random()), newSampler(e, s.Transport, s.registry)
 	s.invalidProofs = lru.New[netip.AddrPort, time.Duration](maxPenalizedSenders)

@@ -69,6 +69,8 @@ type call struct {
 	hasTestedMTU bool
 	// isSilent marks a bulk call that has missed a retransmission timeout.
 	isSilent bool
+	// isSuppressed is set if the latest attempt was not sent, because the peer is silent.
+	isSuppressed bool
 }
 
 // Call implements rpc.Transport.
@@ -170,11 +172,19 @@ func (t *Endpoint) transmitRequest(c *call) {
 	t.dropFailedWideReplies(c)
 	c.request.isWide = t.shouldRequestFullFragments(c)
 	via, selected := t.limitNamedRelay(c, c.choosePath()), allFragments
+	if t.suppressAttempt(c, via) {
+		t.recordAttempt(c, via)
+		t.awaitResponse(c)
+		return
+	}
 	if c.attemptCount > 0 {
 		selected, c.request.longHeader = c.request.selectLastFragment(t.applyMTU(c.peer, via)), true
 	}
 	if t.sendTransfer(c.peer, via, c.request, selected) {
 		t.recordAttempt(c, via)
+		if c.tracksSilence() {
+			t.recordUnanswered(c.peer, via)
+		}
 		if c.attemptCount == 1 && c.hasAllPaths && !c.options.IsAddressFixed && t.tryAddresses(c.peer, c.contact, via, c.request) {
 			c.onlyAddress = netip.AddrPort{}
 		}

@@ -48,6 +48,10 @@
 // an address, and the relay can neither read nor alter the inner datagram. Callers leave a relay that reports a longer queue
 // than another.
 //
+// A peer that has left three requests unanswered, and has sent nothing for 3 s, is silent. It then gets one transfer and one ping
+// in an interval that doubles from 0.5 to 8 s, and relays forward as little. To callers, the rest is lost. Its first datagram ends
+// that, and transmits the waiting calls.
+//
 // After sustained relayed traffic, the receiver asks the relay for an introduction. The relay sends
 // both peers the other's verified address, and each sends a challenge there, which opens its NAT.
 // Calls use the relay until that path is verified. A symmetric NAT that faces a filtering one stays

@@ -49,6 +49,10 @@ func (t *Endpoint) tryAddresses(peer *link, contact ring.Contact, via path, x *t
 	if len(addresses) == 0 || len(contact.Relays) == 0 {
 		return false
 	}
+	if contact.IsReachable() && len(addresses) == 1 && t.isSilent(peer, path{address: addresses[0]}) {
+		// The trials test that address.
+		return false
+	}
 	now, state := t.env.Now(), &peer.hint
 	if peer.addressSeenAt > state.challengedAt {
 		state.challengeCount = 0

@@ -119,7 +119,7 @@ func (t *Endpoint) testMTU(c *call) {
 func (t *Endpoint) isMTUSuspect(c *call) bool {
 	isAccessWide := env.IsRecent(t.mtu.fullArrivedAt, c.startedAt, mtuLifetime)
 	mayTest := !c.isInternal && (!c.options.IsNamedByRequester || c.options.TestsMTU) && !c.hasTestedMTU
-	if !mayTest || c.attemptCount == 0 || c.answered {
+	if !mayTest || c.attemptCount == 0 || c.isSuppressed || c.answered {
 		return false
 	}
 	if isAccessWide && (c.options.Once || c.silenceCount+c.repairCount < 2) {

@@ -72,6 +72,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 	t.failureCount = 0
 	peer = t.links.retain(peer)
 	peer.lastReceived, peer.linkConfirmedAt, peer.failureCount, peer.source = now, now, 0, via.address
+	suppressed := t.resetSilence(peer)
 	peer.mtu.isRequested = frames[0].kind == kindLowMTU
 	if len(datagram) >= packet.MaxSize-frameHeaderSize {
 		t.mtu.failureCount, t.mtu.fullArrivedAt = 0, now
@@ -99,6 +100,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 	if via.relay == nil {
 		t.challengeIfUseful(peer, via.address, slices.ContainsFunc(frames, expectsUnsolicited))
 	}
+	t.resumeCalls(suppressed)
 	return ""
 }
 

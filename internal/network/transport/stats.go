@@ -42,6 +42,7 @@ const (
 	dropRateLimit   = "rate_limit"
 	dropQueueFull   = "queue_full"
 	dropExpired     = "expired"
+	dropSilentPeer  = "silent_peer"
 	dropNoPath      = "no_path"
 )
 

@@ -153,6 +153,7 @@ type loader struct {
 func Start(options Options, onDone func([]Result, error)) {
 	l := &loader{Options: options, onDone: onDone, client: export.NewClient(options.Env, options.Network, options.Node)}
 	l.Prefixes = keyspace.Union(l.Prefixes)
+	l.Node.Transport.DisableSuppression()
 	l.driver = reset.NewDriver(l.Env, l.Node.Transport, l.Network, l.LoaderKey)
 	l.client.HasPassed = l.driver.HasPassed
 	l.Env.After(0, func() {

@@ -127,6 +127,7 @@ func ServeReferral(peers []*Peer, buildReferral func(target keyspace.Prefix) *me
 func (c *Cluster) AddFlooder(proof *ring.Proof, interval time.Duration, query message.Message) {
 	flooder := c.AddReader()
 	flooder.Endpoint.SetUploadLimit(10_000_000)
+	flooder.Endpoint.DisableSuppression()
 	env.Repeat(flooder, interval, func() {
 		for slot := range proof.Config().Monitors().All() {
 			if shared, isShared := query.(*message.SharedRead); isShared {
