@@ -70,14 +70,16 @@ func (l *link) rankQueue(now time.Duration) int {
 	return int(delay / relayDelayStep)
 }
 
-// sortByQueue reorders relayed paths if the first has a queue. So a peer on a slow or busy uplink relays only where no other
+// sortByQueue reorders relayed paths if the first has a queue. So a peer with a slow or busy uplink or processor relays only where no other
 // can. A dead relay reports no queue, so one that forwards nothing gets only one trial in relayReportLifetime.
-func sortByQueue(paths pathList, now time.Duration) {
+func (t *Endpoint) sortByQueue(paths pathList) {
+	now := t.env.Now()
 	if len(paths) == 0 || paths[0].relay.rankQueue(now) == 0 {
 		return
 	}
 	getRank := func(relay *link) int {
-		if env.IsRecent(relay.lastSent, now, relayReportLifetime) && !env.IsRecent(relay.queueReportedAt, now, relayReportLifetime) {
+		isOnTrial := env.IsRecent(relay.lastSent, now, relayReportLifetime) && !env.IsRecent(relay.queueReportedAt, now, relayReportLifetime)
+		if isOnTrial || t.rankSilence(relay) > 0 {
 			return math.MaxInt
 		}
 		return relay.rankQueue(now)
@@ -165,7 +167,7 @@ func (t *Endpoint) appendFallbackPaths(paths pathList, peer *link, contact ring.
 	slices.SortStableFunc(paths[knownCount:], func(a, b path) int {
 		return cmp.Or(t.rankSilence(a.relay)-t.rankSilence(b.relay), cmp.Compare(a.relay.lostRaceAt, b.relay.lostRaceAt))
 	})
-	sortByQueue(paths[directCount:], t.env.Now())
+	t.sortByQueue(paths[directCount:])
 	// The unconfirmed addresses follow the best relay.
 	otherRelays := slices.Clone(paths[min(directCount+1, len(paths)):])
 	paths = paths[:len(paths)-len(otherRelays)]

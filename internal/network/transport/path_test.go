@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,4 +134,21 @@ func TestCallsSpreadOverCongestedRelays(t *testing.T) {
 	}
 	n.RunFor(defaultTimeout)
 	assert.Greater(t, replyCount, callCount*3/4, "one relay carries under half")
+}
+
+func TestCallsLeaveARelayWhoseProcessorIsBusy(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	relays, client := []*testPeer{n.addPeer(0), n.addPeer(0)}, n.addPeer(0)
+	server, contact := n.addRelayedServer(relays...)
+	contact.Address = netip.AddrPort{}
+	n.shouldDrop = func(sent virtual.Packet) bool {
+		return sent.From == client.host.Address() && sent.To == server.host.Address() || sent.From == server.host.Address() && sent.To == client.host.Address()
+	}
+	require.NoError(t, n.runCall(client, contact, newPayload(1), rpc.CallOptions{}).err)
+	busy := slices.MaxFunc(relays, func(a, b *testPeer) int { return int(a.Stats().Sent[nameRelay].Datagrams - b.Stats().Sent[nameRelay].Datagrams) })
+	busy.host.SetReceiveDelay(2 * relayDelayStep)
+	for range 40 {
+		require.NoError(t, n.runCall(client, contact, newPayload(1), rpc.CallOptions{Once: true}).err)
+	}
+	assert.Less(t, busy.Stats().Sent[nameRelay].Datagrams, uint64(10), "of 82 forwarded datagrams")
 }
