@@ -245,12 +245,17 @@ func (m *Description) Code(c *wire.Codec) {
 // ListRequest asks a member of the configuration Tag for its candidate list.
 type ListRequest struct {
 	Tag Tag
+	// HeldNumber is that of the requester's list, or zero. Only a newer list is sent.
+	HeldNumber uint64
 }
 
 // Code implements wire.Value.
-func (m *ListRequest) Code(c *wire.Codec) { m.Tag.Code(c) }
+func (m *ListRequest) Code(c *wire.Codec) {
+	m.Tag.Code(c)
+	wire.Uint(c, &m.HeldNumber)
+}
 
-// ListReply answers ListRequest. List is nil if the member has none.
+// ListReply answers ListRequest. List is nil if the member has none that is newer.
 type ListReply struct {
 	List *ring.CandidateList
 }

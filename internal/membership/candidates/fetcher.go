@@ -46,7 +46,7 @@ func (f *Fetcher) Fetch(holders ring.Slots, onList func(*ring.CandidateList)) {
 	}
 	f.isFetching = true
 	slot, options := holders.Pick(o.Env.Random()), rpc.CallOptions{Timeout: timing.CallTimeout}
-	rpc.Call(o.Transport, o.Config.Contact(slot), &message.ListRequest{Tag: o.Tag}, options, func(reply *message.ListReply, err error) {
+	rpc.Call(o.Transport, o.Config.Contact(slot), &message.ListRequest{Tag: o.Tag, HeldNumber: held.GetNumber()}, options, func(reply *message.ListReply, err error) {
 		f.isFetching = false
 		if err == nil {
 			onList(reply.List)

@@ -51,7 +51,9 @@ func (m *membership) fetchList() {
 func (g *Manager) handleListRequest(request *rpc.Request, listRequest *message.ListRequest) {
 	reply := &message.ListReply{}
 	if m := g.findMembership(listRequest.Tag); m != nil && (m.config.FindSlot(request.From) >= 0 || g.network.IsSupervisor(request.From)) {
-		reply.List = m.findList()
+		if list := m.findList(); list.GetNumber() > listRequest.HeldNumber || listRequest.HeldNumber == 0 {
+			reply.List = list
+		}
 	}
 	request.Reply(reply)
 }

@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 )
 
 // The learners do not report their copy, so the replacement waits for its timeout, and a list is due meanwhile.
@@ -32,4 +34,22 @@ func TestNewListWaitsForTheReplacementsOfTheCurrentOne(t *testing.T) {
 	require.Equal(t, previous.ListNumber, n.Supervisor.Proofs()[0].Base.ListNumber)
 	n.IsCallDropped = nil
 	n.WaitUntilHealthy(time.Minute, func(configs []*ring.Config) bool { return configs[0].ListNumber > previous.ListNumber })
+}
+
+func TestListRequestGetsOnlyANewerList(t *testing.T) {
+	n, members := startGroupOf16(t)
+	n.RunFor(time.Minute)
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	members = slices.DeleteFunc(members, func(peer *testPeer) bool { return config.FindSlot(peer.Transport.Self()) < 0 })
+	requestList := func(heldNumber uint64) *ring.CandidateList {
+		var reply *message.ListReply
+		holder, request := config.Contact(config.FindSlot(members[1].Transport.Self())), &message.ListRequest{Tag: message.NewTag(config.Hash()), HeldNumber: heldNumber}
+		rpc.Call(members[0].Transport, holder, request, rpc.CallOptions{}, func(result *message.ListReply, _ error) { reply = result })
+		require.True(t, n.RunUntil(5*time.Second, func() bool { return reply != nil }))
+		return reply.List
+	}
+	list := requestList(0)
+	require.NotNil(t, list)
+	require.Nil(t, requestList(list.Number))
+	require.NotNil(t, requestList(list.Number-1))
 }
