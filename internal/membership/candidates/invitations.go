@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
@@ -44,6 +45,8 @@ type Invitations struct {
 type invitation struct {
 	sentAt                                       time.Duration
 	isPending, hasAnswered, hasFailed, hasCopied bool
+	// repeatCount is the number of repetitions that were due before a renewal.
+	repeatCount int
 	// defersCopy is that of the latest message.
 	defersCopy bool
 }
@@ -80,22 +83,31 @@ func (i *Invitations) Invite(index uint16, defersCopy bool) {
 		state = &invitation{}
 		i.states[index] = state
 	}
-	interval := o.Timing.Heartbeat * 3 / 4
+	// Every member invites every candidate, and a transition that lasts has usually stalled.
+	renewalInterval, isRepetition := o.Timing.Batch*2/3, false
+	var interval time.Duration
 	switch {
 	case state.hasAnswered && state.defersCopy != defersCopy:
 		interval = o.Timing.Debounce
 	case state.hasAnswered && (defersCopy || !o.IsBusy()):
 		// A learner reports its copy by itself, so this only renews it.
-		interval = o.Timing.Batch * 2 / 3
+		interval = renewalInterval
+	default:
+		interval, isRepetition = ratelimit.ComputeBackoff(o.Timing.Heartbeat*3/4, renewalInterval, state.repeatCount), state.sentAt != 0
 	}
 	if state.isPending || !env.TryStartInterval(o.Env, &state.sentAt, interval) {
 		return
 	}
+	if isRepetition {
+		state.repeatCount++
+	}
 	state.isPending, state.defersCopy = true, defersCopy
 	o.ScheduleTick(o.Timing.Overdue + o.Timing.Debounce)
 	request := &message.Invitation{Tag: o.Tag, DefersCopy: defersCopy}
-	options := rpc.CallOptions{Timeout: i.extendTimeout(o.Timing.Probe), Once: state.hasFailed, PostponesRetry: rpc.LimitAttempts(ring.MaxRelays)}
-	rpc.Call(o.Transport, i.list.Candidates[index], request, options, func(status *message.LearnerStatus, err error) {
+	candidate := i.list.Candidates[index]
+	hasFailed := state.hasFailed || o.Transport.GetLink(candidate.ID).FailureCount > 0
+	options := rpc.CallOptions{Timeout: i.extendTimeout(o.Timing.Probe), Once: hasFailed, PostponesRetry: rpc.LimitAttempts(ring.MaxRelays)}
+	rpc.Call(o.Transport, candidate, request, options, func(status *message.LearnerStatus, err error) {
 		state.isPending = false
 		if errors.Is(err, rpc.ErrOverloaded) {
 			return
