@@ -145,7 +145,9 @@ func TestCallsLeaveARelayWhoseProcessorIsBusy(t *testing.T) {
 		return sent.From == client.host.Address() && sent.To == server.host.Address() || sent.From == server.host.Address() && sent.To == client.host.Address()
 	}
 	require.NoError(t, n.runCall(client, contact, newPayload(1), rpc.CallOptions{}).err)
-	busy := slices.MaxFunc(relays, func(a, b *testPeer) int { return int(a.Stats().Sent[nameRelay].Datagrams - b.Stats().Sent[nameRelay].Datagrams) })
+	busy := slices.MaxFunc(relays, func(a, b *testPeer) int {
+		return int(a.Stats().Sent[nameRelay].Datagrams - b.Stats().Sent[nameRelay].Datagrams)
+	})
 	busy.host.SetReceiveDelay(2 * relayDelayStep)
 	for range 40 {
 		require.NoError(t, n.runCall(client, contact, newPayload(1), rpc.CallOptions{Once: true}).err)
