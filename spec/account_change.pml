@@ -10,8 +10,8 @@
  * Checked: the two changes send no control records of one generation. Once the phone has signed, every later read finds a
  * control record of at least that generation, and every such record lists the phone.
  *
- * Members merge the control records that were sent. With MERGE_FENCES they also merge fences, as a transfer does. Two
- * records of one generation are then possible, and only the phone's properties are checked.
+ * Members merge the control records that were sent. With MERGE_FENCES they also merge fences and promises, as a transfer
+ * does. A merged fence hides a lower one of its sequence, so a change stores its promise between its fence and its record.
  */
 #define HONEST_COUNT 3
 #define HAS(set, index) (((set) >> (index)) & 1)
@@ -19,9 +19,9 @@
 #define ADDITION 0
 #define REVOCATION 1
 
-byte controls[HONEST_COUNT] = 2, fences[HONEST_COUNT] = 2;
-/* The version of each change, once its fence or its record has left the client. */
-byte fenced[2], sent[2];
+byte controls[HONEST_COUNT] = 2, fences[HONEST_COUNT] = 2, promises[HONEST_COUNT];
+/* The version of each change, once its fence, its promise or its record has left the client. */
+byte fenced[2], promised[2], sent[2];
 bool lists_phone[2], is_marked_saved;
 
 inline merge_any(target, first, second) {
@@ -41,6 +41,7 @@ inline select_voter() {
 	voters = voters | 1 << m;
 #ifdef MERGE_FENCES
 	merge_any(fences[m], fenced[0], fenced[1]);
+	merge_any(promises[m], promised[0], promised[1]);
 #endif
 	merge_any(controls[m], sent[0], sent[1])
 }
@@ -54,7 +55,7 @@ inline select_voter() {
 
 inline accept_fence() {
 	fences[m] = (MAX(fences[m], controls[m]) <= seen -> MAX(fences[m], own) : fences[m]);
-	is_refused = is_refused || fences[m] != own || controls[m] > base || controls[m] / 2 >= own / 2
+	is_refused = is_refused || fences[m] != own || controls[m] > base || controls[m] / 2 >= own / 2 || promises[m] / 2 >= own / 2
 }
 
 proctype change(bit index) {
@@ -71,12 +72,15 @@ end_superseded:
 	atomic { seen / 2 < own / 2 -> fenced[index] = own }
 #endif
 	ASK_QUORUM(accept_fence());
+#ifndef WEAK_NO_PROMISE
+end_fence_contested:
+	atomic { !is_refused -> promised[index] = own }
+	ASK_QUORUM(promises[m] = MAX(promises[m], own); is_refused = is_refused || fences[m] > own);
+#endif
 end_contested:
 	atomic {
 		!is_refused -> lists_phone[index] = index == ADDITION || LISTS_PHONE(base); sent[index] = own; base = 0; seen = 0;
-#ifndef MERGE_FENCES
 		assert(sent[0] / 2 != sent[1] / 2)
-#endif
 	}
 	ASK_QUORUM(controls[m] = MAX(controls[m], own); is_refused = is_refused || fences[m] > own);
 #ifdef WEAK_MARK_CONTESTED_RECORD

@@ -15,7 +15,6 @@ import (
 	"pollen.example/pollen/internal/format/wire"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -143,7 +142,7 @@ func TestOverlappingChangesSendNoTwoControlRecordsOfOneGeneration(t *testing.T) 
 }
 
 // StoreRecord stands for the transfers of colluders, by which the fence of the revocation replaces that of the addition.
-func TestKnownBugColludersGiveARevocationTheGenerationOfAnInterruptedChange(t *testing.T) {
+func TestTransferredFenceGivesARevocationNoGenerationOfAnInterruptedChange(t *testing.T) {
 	f := startFixture(t, 4)
 	template, hasEnded := *f.requirePut(laptop, "profile", ""), false
 	var fence *record.Record
@@ -177,12 +176,8 @@ func TestKnownBugColludersGiveARevocationTheGenerationOfAnInterruptedChange(t *t
 	template.Certificate.Signature = rival.DecodeAccountControl().Devices[0].Signature
 	template.Sequence = record.GetControlGeneration(rival.Sequence) << record.GenerationShift
 	f.StoreRecord(f.signLast(&template, "profile"), f.members)
-	_, err := f.put(f.AddReader(f.proof), phone, "profile", "phone")
-	knownbug.ExpectFailure(t, "superseded", func(t require.TestingT) { require.NoError(t, err) }, func() {
-		require.ErrorIs(t, f.get("profile").Err, lookup.ErrSignerRevoked)
-		f.revokeLaptop()
-		require.Equal(t, f.requirePut(phone, "profile", "phone"), f.get("profile").Record)
-	})
+	require.Equal(t, f.requirePut(phone, "profile", "phone"), f.get("profile").Record)
+	require.Greater(t, f.get("").Record.Sequence, rival.Sequence)
 }
 
 func TestRetryOfAChangeUndoesNoLaterOne(t *testing.T) {

@@ -141,16 +141,33 @@ func (w *keyWrite) handleFence(result roundResult) {
 		w.readBase()
 	case newer == nil:
 		w.client.losses.Remove(w.queue.key)
-		w.send()
+		w.sendAfterFence()
 	case result.time.decideExpiry(newer) == quorum.ExpiryUnknown || newer.IsSignedByDevice():
 		// The condition needs to know whether the newer base has expired, or its device is revoked.
 		w.backOff()
 	default:
 		isExpired := result.time.decideExpiry(newer) == quorum.ExpiryPassed
 		if w.checkCondition(GetResult{Record: newer, Expired: isExpired}) {
-			w.send()
+			w.sendAfterFence()
 		}
 	}
+}
+
+// sendAfterFence first stores the promise of a control record, whose generation no second record may have. A fence does not
+// ensure that, because a transfer replaces it by a higher one of its sequence. That one then meets the promise, or the promise
+// meets it. spec/account_change.pml is the model.
+func (w *keyWrite) sendAfterFence() {
+	if !w.signed.IsAccountControl() {
+		w.send()
+		return
+	}
+	w.startRound(w.newPrepare(record.RolePromise, message.WriteTerms{AllowsNewer: true}, func(result roundResult) {
+		if result.err != nil {
+			w.queue.finishWrite(result.explainError(w.signed, false, false))
+		} else {
+			w.send()
+		}
+	}))
 }
 
 // checkCondition reports whether the condition holds for base, and otherwise ends w.

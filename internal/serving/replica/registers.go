@@ -68,7 +68,7 @@ func (v *Replica) addStanding(vote *message.Vote, write *message.Write) *record.
 // recognizes its record.
 func (v *Replica) findConflicting(held registers, r *record.Record, terms message.WriteTerms) store.Entry {
 	version, stored, fence, highest := r.Version(), held[record.RoleRecord], held[record.RoleFence], held.findHighest()
-	isTieOrOlder := stored.Version.Sequence >= r.Sequence && stored.Version != version
+	promise, isTieOrOlder := held[record.RolePromise], stored.Version.Sequence >= r.Sequence && stored.Version != version
 	switch {
 	case r.IsFinal():
 	case r.Role == record.RoleFence && stored.Version.Sequence >= r.Sequence:
@@ -78,6 +78,9 @@ func (v *Replica) findConflicting(held registers, r *record.Record, terms messag
 		return highest
 	case r.Role == record.RoleFence && (fence.Version != version || !v.holdsProof(fence.Key, r.Signature)):
 		return fence
+	case r.Role == record.RoleFence && r.IsAccountControl() && promise.Version.Sequence >= r.Sequence && promise.Version != version:
+		// Another change may have sent a record of this generation. A transfer of r can have replaced its fence.
+		return promise
 	case r.Role == record.RoleFence:
 	case terms.FenceProof != identity.Signature{} && fence.Version == version && !v.holdsProof(fence.Key, terms.FenceProof):
 		return fence
