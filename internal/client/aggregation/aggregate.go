@@ -33,8 +33,10 @@ const (
 	// maxSources limits the sources whose usage a peer remembers.
 	maxSources = 256
 	// rootInterval and leafInterval are the shortest times between two batches of one key.
-	rootInterval = 300 * time.Millisecond
-	leafInterval = 350 * time.Millisecond
+	rootInterval = 400 * time.Millisecond
+	leafInterval = 400 * time.Millisecond
+	// Above these utilizations of its processor, a leaf and a root leave a request to others unless it is forced.
+	maxLeafUtilization, maxRootUtilization = 0.92, 0.85
 	// A request is refused while the accepted work, or the upload queue, exceeds the limit for its
 	// sender and receiver. A root keeps its last capacity for leaves.
 	maxReaderToRootBacklog = 200 * time.Millisecond
@@ -94,6 +96,14 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	if a.client.transport.IsLinkCongested() || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		return
 	}
+	maxUtilization := maxLeafUtilization
+	if m.Tier == message.TierRoot {
+		maxUtilization = maxRootUtilization
+	}
+	if !m.IsForced && a.client.env.GetProcessorUtilization() > maxUtilization {
+		request.Reply(&message.Busy{})
+		return
+	}
 	maxBacklog := maxReaderToLeafBacklog
 	if m.IsFromLeaf {
 		maxBacklog = maxLeafToRootBacklog
@@ -121,6 +131,7 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 		a.chargeBytes(attestationSize)
 		a.chargeSource(request, attestationSize)
 		ack, memberCount := &message.AttestAck{DelayMillis: message.ToMillis(b.queue.interval + b.queue.fetchTime)}, ring.MaxGroupSize
+		ack.BatchMillis = message.ToMillis(max(b.queue.nextBatchAt-now, 0))
 		if keyGroup := a.client.router.FindRoute(m.Key); keyGroup != nil {
 			ack.Ref, memberCount = keyGroup.Config.Ref, keyGroup.Config.Size()
 		}
@@ -144,7 +155,7 @@ func (a *aggregator) refuseRequest(request *rpc.Request, m *message.AttestReques
 	}
 	refusal := &message.KeyHot{}
 	if !m.IsFromLeaf && m.Tier < message.TierLeaf {
-		refusal = a.client.BuildHint(m.Key, m.Tier+1, 1)
+		refusal = a.client.BuildHint(m.Key, m.Tier+1, 1, 0)
 	}
 	request.Reply(refusal)
 }
@@ -188,13 +199,18 @@ func (a *aggregator) newBatcher(id batcherKey) *batcher {
 		return &batcher{queue: u.queue, upstream: u}
 	}
 	q := &nonceQueue{client: a.client, key: id.key, interval: rootInterval}
+	voters := new(voterScores)
 	q.fetch = func(root ring.Hash, onDone func(attested)) env.Cancel {
 		keyGroup := a.client.router.FindRoute(id.key)
 		if keyGroup == nil {
 			return a.client.router.Await(id.key, routing.SearchOptions{}, func(*routing.Route) { q.scheduleBatch(0) })
 		}
-		a.chargeBytes(keyGroup.Config.Size() * signRequestSize)
-		return a.client.collectAttestation(keyGroup, root, q, onDone)
+		queried := voters.chooseVoters(keyGroup.Config, a.client.env.Random())
+		a.chargeBytes(queried.Count() * signRequestSize)
+		return a.client.collectAttestation(keyGroup, queried, root, q, func(result attested) {
+			voters.addOutcome(keyGroup.Config.Ref, queried, result)
+			onDone(result)
+		})
 	}
 	return &batcher{queue: q}
 }

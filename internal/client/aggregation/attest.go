@@ -21,6 +21,8 @@ const (
 	attestTimeout = 3 * time.Second
 	// collectionDelay is the time that a root aggregator needs for the votes of most batches.
 	collectionDelay = 350 * time.Millisecond
+	// batchMargin is the time by which the request of a leaf should precede the batch of its root.
+	batchMargin = 40 * time.Millisecond
 )
 
 var errUnknownConfiguration = errors.New("attestation names an unknown configuration")
@@ -44,6 +46,7 @@ type attestCall struct {
 	onDone func(attested)
 	// nonceCount is the nonceQueue.batchedCount of the request.
 	nonceCount int
+	sentAt     time.Duration
 
 	cancelTimer, cancelCall env.Cancel
 	isAccepted, isStopped   bool
@@ -56,8 +59,9 @@ func (u *upstream) fetchAttestation(root ring.Hash, onDone func(attested)) env.C
 	if !found {
 		return func() {}
 	}
-	x := &attestCall{upstream: u, to: to, known: u.queue.held, onDone: onDone, nonceCount: u.queue.batchedCount}
+	x := &attestCall{upstream: u, to: to, known: u.queue.held, onDone: onDone, nonceCount: u.queue.batchedCount, sentAt: u.queue.client.env.Now()}
 	x.request = &message.AttestRequest{Key: u.queue.key, Tier: to.tier, IsFromLeaf: u.isLeaf, Nonce: root, Known: getVersion(u.queue.held)}
+	x.request.IsForced = u.busyReplies.IsSet(x.sentAt)
 	options := rpc.CallOptions{Timeout: attestTimeout, Once: true, Stream: true}
 	x.cancelCall = u.queue.client.transport.Call(to.Contact, x.request, options, x.handleReply)
 	x.setTimeout(u.queue.client.estimateTimeout(to.ID))
@@ -76,7 +80,7 @@ func estimateBatchDelay(tier message.Tier) time.Duration {
 	if tier == message.TierRoot {
 		return rootInterval + collectionDelay
 	}
-	return leafInterval + rpc.AssumedRTT + estimateBatchDelay(message.TierRoot)
+	return batchMargin + rpc.AssumedRTT + estimateBatchDelay(message.TierRoot)
 }
 
 // setTimeout makes the request overdue after timeout.
@@ -105,6 +109,8 @@ func (x *attestCall) handleReply(reply message.Message, _ error) {
 		return
 	case *message.KeyHot:
 		x.upstream.handleRefusal(x.to, reply)
+	case *message.Busy:
+		x.upstream.busyReplies.CountEvent(x.upstream.queue.client.env.Now(), busyReplyRate)
 	}
 	x.upstream.replaceAggregator(x)
 }
@@ -116,6 +122,10 @@ func (x *attestCall) handleAcceptance(ack *message.AttestAck) {
 		return
 	}
 	x.isAccepted = true
+	if x.upstream.isLeaf && x.nonceCount == x.upstream.queue.batchedCount {
+		// The next request then reaches the root just before its next batch, so that a nonce waits for one interval and not two.
+		x.upstream.queue.setNextBatchTime(x.sentAt + min(message.FromMillis(ack.BatchMillis), rootInterval) + rootInterval - batchMargin)
+	}
 	usual := estimateBatchDelay(x.to.tier)
 	x.setTimeout(min(max(message.FromMillis(ack.DelayMillis), usual), 2*usual) + x.upstream.queue.client.transport.GetLink(x.to.ID).RTT/2)
 	switch keyGroup := x.upstream.queue.client.router.FindRoute(x.upstream.queue.key); {

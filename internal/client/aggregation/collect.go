@@ -52,8 +52,8 @@ type collection struct {
 }
 
 // collectAttestation passes an attestation of the key of q that covers root to onDone, unless the members
-// of target fail to give one in two attempts.
-func (c *Client) collectAttestation(target *routing.Route, root ring.Hash, q *nonceQueue, onDone func(attested)) env.Cancel {
+// of target fail to give one in two attempts. The first asks only the slots queried.
+func (c *Client) collectAttestation(target *routing.Route, queried ring.Slots, root ring.Hash, q *nonceQueue, onDone func(attested)) env.Cancel {
 	held := q.held
 	x := &collection{client: c, target: target, key: q.key, root: root, onDone: onDone}
 	x.held.Add(held)
@@ -61,7 +61,7 @@ func (c *Client) collectAttestation(target *routing.Route, root ring.Hash, q *no
 		// These votes also show that a newer version with a later expiry is live.
 		x.deadline = held.ExpiresAt
 	}
-	for slot := range target.Config.Members {
+	for slot := range queried.All() {
 		x.queryMember(slot, false)
 	}
 	x.cleanups = append(x.cleanups, c.env.After(max(signRetryDelay, rpc.AddTimeoutMargin(q.fetchTime)), x.repeatQuery))

@@ -23,7 +23,7 @@ import (
 func signPresence(c *static.Cluster) *record.Record { return c.SignValue("presence", 1) }
 
 func suggestRoots(p *static.Peer, key keyspace.Key) *message.KeyHot {
-	return p.Client.Aggregation().BuildHint(key, message.TierRoot, message.MaxSuggestions)
+	return p.Client.Aggregation().BuildHint(key, message.TierRoot, message.MaxSuggestions, 0)
 }
 
 // alterAttestations makes aggregators pass each Attestation through alter. A nil result is withheld.
@@ -265,7 +265,7 @@ func TestRefusalsLeadToTheNextTier(t *testing.T) {
 		static.SendHints(h.Members, suggestRoots)
 		counts := countAttestRequests(h.Aggregators, func(p *static.Peer, request *rpc.Request, tier message.Tier) bool {
 			if tier < servingTier {
-				request.Reply(p.Client.Aggregation().BuildHint(saved.Key(), tier+1, 1))
+				request.Reply(p.Client.Aggregation().BuildHint(saved.Key(), tier+1, 1, 0))
 			}
 			return tier < servingTier
 		})

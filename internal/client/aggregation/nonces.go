@@ -69,6 +69,14 @@ func (q *nonceQueue) scheduleBatch(delay time.Duration) {
 	q.cancelBatch = q.client.env.After(delay, q.startBatch)
 }
 
+// setNextBatchTime moves the next regular batch to startAt.
+func (q *nonceQueue) setNextBatchTime(startAt time.Duration) {
+	q.nextBatchAt = startAt
+	if q.cancelBatch != nil {
+		q.scheduleBatch(max(startAt-q.client.env.Now(), 0))
+	}
+}
+
 func (q *nonceQueue) startBatch() {
 	q.cancelBatch = nil
 	if len(q.pending) == 0 {

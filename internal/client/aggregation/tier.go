@@ -13,13 +13,15 @@ import (
 const (
 	// rootGroupCount groups hold the roots. One root serves about six leaves, so the inner leaves ask only half of them.
 	rootGroupCount = 4
+	// readRatePerGroup is the number of reads a second at one entry for which its hints name the leaves of one more group.
+	readRatePerGroup = 12
 	// maxAggregatorDraws limits the draws for one sample.
 	maxAggregatorDraws = 16
 )
 
 // readerGroupCounts holds the number of groups whose monitors serve the readers of each tier. Every root that is in use costs the
 // members three signed votes a second, so readers share few. The inner leaves leave the roots some capacity.
-var readerGroupCounts = [...]uint64{message.TierRoot: 1, message.TierInnerLeaf: 10, message.TierLeaf: 24}
+var readerGroupCounts = [...]uint64{message.TierRoot: 1, message.TierInnerLeaf: 4, message.TierLeaf: 24}
 
 // pool holds the aggregators of key in one tier: the monitors of groupCount consecutive groups, from a position that key selects.
 type pool struct {
@@ -65,7 +67,8 @@ func (p pool) sampleAggregators(count int, isUnused func(identity.ID) bool) (sam
 }
 
 // BuildHint returns the reply with which the local member sheds a read of key. It names up to count aggregators of tier.
-func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int) *message.KeyHot {
-	readerPool := pool{c, key, tier, readerGroupCounts[tier]}
+// Their pool grows with readRate, the reads of key that the member gets in a second.
+func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int, readRate float64) *message.KeyHot {
+	readerPool := pool{c, key, tier, min(max(readerGroupCounts[tier], uint64(readRate/readRatePerGroup)), readerGroupCounts[message.TierLeaf])}
 	return &message.KeyHot{Tier: tier, Aggregators: readerPool.sampleAggregators(count, func(identity.ID) bool { return true })}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
@@ -23,11 +24,16 @@ const (
 	aggregatorSampleCount = 2
 	// A reader leaves a tier after minTierRefusals refusals. One may come from a busy or faulty peer.
 	minTierRefusals = 2
+	// An inner leaf asks all roots after wideningFailureCount failures in a row.
+	wideningFailureCount = 3
 	// The first fastRetryCount failures in a row start the next batch at once, and later ones
 	// after slowRetryDelay.
 	fastRetryCount = 8
 	slowRetryDelay = 400 * time.Millisecond
 )
+
+// busyReplyRate limits the Busy replies that one upstream follows.
+var busyReplyRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 2}
 
 // requestWidths holds how many aggregators a reader asks at once until one has delivered, because
 // it detects one that withholds only by a timeout. The last tier has no capacity for that.
@@ -61,6 +67,8 @@ type upstream struct {
 	avoided []identity.ID
 	// failureCount counts failures and refusals since the latest attestation.
 	failureCount int
+	// busyReplies is set while too many aggregators are busy for a search to find another.
+	busyReplies ratelimit.RateDetector
 	// requestedAt is the time of the latest requestSuggestions.
 	requestedAt time.Duration
 	// isFetching is set while an aggregator is asked for the route of the key.
@@ -117,7 +125,7 @@ func (u *upstream) chooseAggregator() (aggregatorContact, bool) {
 	candidates := pool{u.queue.client, u.queue.key, tier, readerGroupCounts[tier]}
 	if u.isLeaf {
 		candidates.groupCount = rootGroupCount
-		if !u.servesLastTier {
+		if !u.servesLastTier && u.failureCount < wideningFailureCount {
 			candidates.groupCount /= 2
 		}
 	}

@@ -62,13 +62,15 @@ func (m *KeyHot) Code(c *wire.Codec) {
 }
 
 // AttestRequest asks an aggregator for an Attestation of Key that covers Nonce. The aggregator
-// answers at once with an AttestAck, a KeyHot, or the Attestation of a cached blob.
+// answers at once with an AttestAck, a KeyHot, a Busy, or the Attestation of a cached blob.
 type AttestRequest struct {
 	Key keyspace.Key
 	// Tier is the tier in which the receiver acts.
 	Tier Tier
 	// IsFromLeaf claims that the request stands for many readers.
 	IsFromLeaf bool
+	// IsForced says that several aggregators were busy, so a busy processor is no reason to refuse.
+	IsForced bool
 	// Nonce is a reader's random value, or the root of an aggregator's batch.
 	Nonce ring.Hash
 	// Known is the version whose record the sender holds.
@@ -79,7 +81,7 @@ type AttestRequest struct {
 func (m *AttestRequest) Code(c *wire.Codec) {
 	m.Key.Code(c)
 	m.Tier.code(c)
-	c.Flags(&m.IsFromLeaf)
+	c.Flags(&m.IsFromLeaf, &m.IsForced)
 	m.Nonce.Code(c)
 	m.Known.Code(c)
 }
@@ -90,12 +92,15 @@ type AttestAck struct {
 	Ref ring.Ref
 	// DelayMillis is the time within which the sender has recently answered, or zero.
 	DelayMillis uint16
+	// BatchMillis is the time until the sender starts the batch of the request.
+	BatchMillis uint16
 }
 
 // Code implements wire.Value.
 func (m *AttestAck) Code(c *wire.Codec) {
 	m.Ref.Code(c)
 	wire.Uint(c, &m.DelayMillis)
+	wire.Uint(c, &m.BatchMillis)
 }
 
 // SignedVoteSet is one vote that several members signed. Signatures are in slot order.

@@ -28,7 +28,7 @@ func (s *stubTransport) GetQueueDelay() time.Duration { return s.queueDelay }
 
 func (s *stubTransport) Send(ring.Contact, message.Message) { s.sendCount++ }
 
-func buildEmptyHint(_ keyspace.Key, tier message.Tier, _ int) *message.KeyHot {
+func buildEmptyHint(_ keyspace.Key, tier message.Tier, _ int, _ float64) *message.KeyHot {
 	return &message.KeyHot{Tier: tier}
 }
 
@@ -62,16 +62,34 @@ func TestMemberShedsOnlyHotKeyBeyondItsUploadShare(t *testing.T) {
 	require.Equal(t, message.VoteVersion, f.getVote(hot).Status)
 }
 
-func TestEntryOfACongestedGroupShedsALowerRate(t *testing.T) {
-	for _, isCongested := range []bool{false, true} {
+func TestEntryShedsAPopularKeyWithoutCongestion(t *testing.T) {
+	for name, test := range map[string]struct {
+		readRate, readerCount, signRate int
+		isFallback, isShed              bool
+	}{
+		"many readers":                {readRate: 30, readerCount: 100, isShed: true},
+		"low rate":                    {readRate: 10, readerCount: 100},
+		"low rate beside roots":       {readRate: 10, readerCount: 100, signRate: 20, isShed: true},
+		"rare reads beside roots":     {readRate: 1, readerCount: 100, signRate: 15},
+		"few readers that poll":       {readRate: 30, readerCount: recentReaderCount},
+		"readers without aggregators": {readRate: 30, readerCount: 100, isFallback: true},
+	} {
 		f, _ := newHotFixture(t)
-		request, read, isShed := &rpc.Request{Reply: func(message.Message) {}}, new(message.SharedRead), false
+		read, isShed := &message.SharedRead{IsFallback: test.isFallback}, false
 		read.Keys = []keyspace.Key{{}}
-		for range 60 {
-			isShed = f.voter.ShedSharedRead(request, read, isCongested) || isShed
-			f.RunFor(time.Second / 30)
+		for index := range 5 * test.readRate {
+			request := &rpc.Request{From: identity.ID{1, byte(index % test.readerCount)}, Reply: func(reply message.Message) {
+				require.Equal(t, &message.KeyHot{Tier: message.TierInnerLeaf}, reply, name)
+			}}
+			isShed = f.voter.ShedSharedRead(request, read)
+			for range test.signRate / test.readRate {
+				f.send(&message.SignRequest{})
+			}
+			f.RunFor(time.Second / time.Duration(test.readRate))
 		}
-		require.Equal(t, isCongested, isShed)
+		require.Equal(t, test.isShed, isShed, name)
+		read.Keys = []keyspace.Key{{0: 1}}
+		require.False(t, f.voter.ShedSharedRead(new(rpc.Request), read), "%s: another key with the same last byte", name)
 	}
 }
 
@@ -91,7 +109,7 @@ func TestHintsNameTheFirstTierThatCanServeTheRate(t *testing.T) {
 		var meter readMeter
 		var tier message.Tier
 		for index := range 2 * rate {
-			tier = meter.chooseTier(1, time.Duration(index)*time.Second/time.Duration(rate))
+			tier = meter.chooseTier(time.Duration(index) * time.Second / time.Duration(rate))
 		}
 		require.Equal(t, expected, tier, "%d shed reads a second", rate)
 	}

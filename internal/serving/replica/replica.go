@@ -95,7 +95,7 @@ func New(e env.Env, t rpc.Transport, mux *rpc.Mux, networkID [32]byte, s *store.
 func (v *Replica) SetLimits(limits Limits) { v.quota.limits = limits }
 
 func (v *Replica) handleRead(request *rpc.Request, read *message.Read) {
-	if read.Deadline == 0 && v.shedHotRead(request, read.Key, read.IsFallback, false, 1) || !v.admitRead(request, read) {
+	if v.shedHotRead(request, read) || !v.admitRead(request, read) {
 		return
 	}
 	vote, stored := v.VoteOnRead(read)

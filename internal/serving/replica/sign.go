@@ -3,8 +3,10 @@ package replica
 import (
 	"time"
 
+	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/base/ratelimit"
 	"pollen.example/pollen/internal/format/identity"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/overload"
@@ -24,7 +26,7 @@ type signer struct {
 // ServeHotKeys registers in mux the handler that signs votes with key, and makes the replica send the
 // readers of hot keys to the aggregators that buildHint names; see package aggregation.
 func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFunc) {
-	v.reads.buildHint = buildHint
+	v.reads.buildHint, v.reads.sharedKeys = buildHint, lru.New[keyspace.Key, popularity](maxMeteredKeys)
 	rpc.Handle(mux, (&signer{replica: v, key: key}).handleRequest)
 }
 
@@ -32,8 +34,7 @@ func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
 	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: signedVoteSize}) {
 		return
 	}
-	s.replica.reads.countRead(m.Read.Key, s.replica.env.Now())
-	s.replica.reads.chargeUpload(signedVoteSize, maxForwardBacklog, s.replica.env.Now())
+	s.replica.reads.countSignRequest(m.Read.Key, s.replica.env.Now())
 	vote, stored := s.replica.VoteOnRead(&m.Read)
 	// The signature would not say that the version may be that of a promise.
 	if vote.Status == message.VoteAbstain || m.Read.IncludesPromises {
