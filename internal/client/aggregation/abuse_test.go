@@ -106,3 +106,21 @@ func TestKnownBugSlowFloodFromManyAddressesDisplacesReads(t *testing.T) {
 	}
 	knownbug.ExpectMiss(t, "failed reads", failedCount, 0, readCount/3)
 }
+
+// A group with a bare quorum needs the votes of its entries, whose uplinks are full of replies to single clients.
+func TestEntryVotesBesideRepliesToManyClients(t *testing.T) {
+	const requestCount = 40
+	c, proof, saved, _ := startFlood(t, 5*time.Second)
+	round := &message.Round{Ref: proof.Config().Ref, Reads: []message.RoundRead{{Keys: []message.RoundKey{{Key: saved.Key()}}}}}
+	leader, voteCount := c.AddReader(), 0
+	for range requestCount {
+		options := rpc.CallOptions{Timeout: 300 * time.Millisecond, Once: true}
+		rpc.Call(leader.Endpoint, proof.Config().Contact(0), round, options, func(_ *message.RoundReply, err error) {
+			if err == nil {
+				voteCount++
+			}
+		})
+		c.RunFor(options.Timeout)
+	}
+	require.Equal(t, requestCount, voteCount)
+}

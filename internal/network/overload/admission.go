@@ -30,12 +30,18 @@ const (
 	ClassLearner
 	// ClassExcessWrite replaces both classes of writes for a source that keeps asking despite refusals.
 	ClassExcessWrite
+	// ClassVote is the votes for the rounds of leaders and roots. Each serves many reads, and a group with a bare quorum
+	// needs them all, so they do not wait behind the replies to single clients.
+	ClassVote
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
 // IsCopy reports whether c is the class of a copy of a range.
 func (c Class) IsCopy() bool { return c == ClassBulk || c == ClassLearner }
+
+// IsRead reports whether c is a class of other peers' reads.
+func (c Class) IsRead() bool { return c == ClassRead || c == ClassVote }
 
 // IsWrite reports whether c is a class of other peers' writes.
 func (c Class) IsWrite() bool {
@@ -117,7 +123,7 @@ func (g *Gate) SelectClass(now time.Duration, address AddressHash, work Work) Cl
 // fans out also yields to loadDelay, the load signal: it costs other peers more than the local one.
 func (g *Gate) Admit(now time.Duration, address AddressHash, work Work, delay, loadDelay time.Duration) bool {
 	limit := MaxQueueDelay
-	if work.Class == ClassRead {
+	if work.Class.IsRead() {
 		limit = maxReadDelay
 	}
 	source := address.GetSource()
@@ -126,7 +132,7 @@ func (g *Gate) Admit(now time.Duration, address AddressHash, work Work, delay, l
 		delay = max(delay, loadDelay)
 	}
 	reduction := max(float64(min(work.Level, MaxLevel))/MaxLevel*2/3, float64(usage)/float64(budget))
-	if work.Class == ClassRead && g.refusals != nil {
+	if work.Class.IsRead() && g.refusals != nil {
 		reduction = max(reduction, float64(g.refusals[address%refusalBucketCount].GetBacklog(now))/float64(budget))
 	}
 	if delay > max(time.Duration(float64(limit)*(1-reduction)), 2*baselineDelay) {
@@ -143,7 +149,7 @@ func (g *Gate) CountRefusal(now time.Duration, address AddressHash, work Work) {
 	refusals := &g.refusals
 	if work.Class.IsWrite() {
 		refusals = &g.writeRefusals
-	} else if work.Class != ClassRead {
+	} else if !work.Class.IsRead() {
 		return
 	}
 	if *refusals == nil {

@@ -12,6 +12,7 @@ var classWeights = [ClassCount]int{
 	ClassBulk:        4,
 	ClassLearner:     1,
 	ClassExcessWrite: 1,
+	ClassVote:        8,
 }
 
 func getWeight(classIndex int) int { return classWeights[Class(classIndex)%ClassCount] }

@@ -31,7 +31,7 @@ func (v *Replica) ServeHotKeys(mux *rpc.Mux, key *identity.Key, buildHint HintFu
 }
 
 func (s *signer) handleRequest(request *rpc.Request, m *message.SignRequest) {
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: signedVoteSize}) {
+	if !request.Admit(overload.Work{Class: overload.ClassVote, Bytes: signedVoteSize}) {
 		return
 	}
 	s.replica.reads.countSignRequest(m.Read.Key, s.replica.env.Now())

@@ -13,7 +13,7 @@ import (
 const roundReplySize = 100
 
 func (s *Server) handleRound(request *rpc.Request, m *message.Round) {
-	if !request.Admit(overload.Work{Class: overload.ClassRead, Bytes: roundReplySize * len(m.Reads)}) {
+	if !request.Admit(overload.Work{Class: overload.ClassVote, Bytes: roundReplySize * len(m.Reads)}) {
 		return
 	}
 	subjects := s.ResolveSubjects(m)
