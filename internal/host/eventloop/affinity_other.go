@@ -4,6 +4,9 @@ package eventloop
 
 import "github.com/shirou/gopsutil/v4/cpu"
 
-func selectAllowedCores(cores []cpu.TimesStat) []cpu.TimesStat { return cores }
+func readAllowedCores() []cpu.TimesStat {
+	cores, _ := cpu.Times(true) // Without them, the utilization is unknown.
+	return cores
+}
 
 func outranksNiceJobs() bool { return false }

@@ -26,8 +26,7 @@ func ReadIdleTime() (time.Duration, bool) { return readIdleTime(false) }
 
 // readIdleTime with includesNice also counts the time of jobs with a lowered priority, which yield the processor.
 func readIdleTime(includesNice bool) (time.Duration, bool) {
-	cores, _ := cpu.Times(true)
-	idleTime := computeIdleTime(selectAllowedCores(cores), includesNice)
+	idleTime := computeIdleTime(readAllowedCores(), includesNice)
 	return idleTime, idleTime > 0
 }
 

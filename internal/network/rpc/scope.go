@@ -40,7 +40,9 @@ func IsInNetworkScope(network *ring.Network, address netip.Addr) bool {
 		hostAddress := host.Address.Addr().Unmap()
 		return hostAddress.IsLoopback() || hostAddress.IsValid() && !ring.IsPublicAddress(hostAddress) && !address.IsLoopback()
 	}
-	hosts := append(network.ListSupervisors(), network.Bootstrap...)
+	hasHost := func(matches func(ring.Contact) bool) bool {
+		return matches(network.Supervisor) || slices.ContainsFunc(network.ExtraSupervisors, matches) || slices.ContainsFunc(network.Bootstrap, matches)
+	}
 	// Cached routes must also work while no host name can be resolved.
-	return slices.ContainsFunc(hosts, isLocalHost) || !slices.ContainsFunc(hosts, func(host ring.Contact) bool { return host.Address.IsValid() })
+	return hasHost(isLocalHost) || !hasHost(func(host ring.Contact) bool { return host.Address.IsValid() })
 }

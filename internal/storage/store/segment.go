@@ -104,7 +104,7 @@ func splitAtMultiples(data []byte, offset, unit int64) iter.Seq2[int64, []byte] 
 func (s *segmentSet) read(buffer []byte, offset int64) error {
 	clear(buffer)
 	for partOffset, part := range splitAtMultiples(buffer, offset, segmentSize) {
-		if file := s.getFile(partOffset / segmentSize); file != nil {
+		if file := s.getFile(partOffset / segmentSize); file != nil && !readCached(file.File, part, partOffset%segmentSize) {
 			if _, err := file.ReadAt(part, partOffset%segmentSize); err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}

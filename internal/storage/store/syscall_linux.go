@@ -4,7 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
-	_ "unsafe" // For go:linkname.
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,6 +56,19 @@ func syncDirectory(directory string) error {
 		return err
 	}
 	return errors.Join(syncFile(file, "fsync", unix.SYS_FSYNC), file.Close())
+}
+
+// readCached fills buffer from the page cache, and reports whether that held all of it. The call cannot block, so it bypasses
+// the scheduler, which would wake its monitor thread. See journal/wake-ups.md.
+func readCached(file *os.File, buffer []byte, offset int64) (isComplete bool) {
+	raw, err := file.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) {
+		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+		vector.SetLen(len(buffer))
+		// An offset in a segment has no high half.
+		size, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+		isComplete = errno == 0 && int(size) == len(buffer)
+	}) == nil && isComplete
 }
 
 // disableAccessTimes keeps the first read after each write from updating the inode, for which it can wait for the

@@ -13,3 +13,5 @@ func syncData(file *os.File) error { return file.Sync() }
 func syncDirectory(directory string) error { return fileio.SyncDirectory(directory) }
 
 func disableAccessTimes(*os.File) {}
+
+func readCached(*os.File, []byte, int64) bool { return false }
