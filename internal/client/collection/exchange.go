@@ -33,6 +33,7 @@ type assignment struct {
 	voteCount  int
 	level      uint8
 	needsValue bool
+	mayDecline bool
 }
 
 // forwardedVote is a vote whose voter is known only by slot until its MAC is verified.
@@ -73,7 +74,7 @@ func (c *Call) send(receiver ring.Contact, a assignment) {
 	x.queueDelay = c.collector.transport.GetQueueDelay()
 	timeout := x.estimateTimeout()
 	x.request, c.exchanges, c.hasQueried = c.hedger.Add(timeout), append(c.exchanges, x), true
-	header := message.QueryHeader{Forward: a.forward, VoteCount: uint8(a.voteCount), ShedLevel: a.level}
+	header := message.QueryHeader{Forward: a.forward, VoteCount: uint8(a.voteCount), MayDecline: a.mayDecline, ShedLevel: a.level}
 	if c.target != nil {
 		header.Ref = c.target.Config().Ref
 	}

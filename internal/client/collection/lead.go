@@ -29,6 +29,8 @@ const (
 	untestedLeaderPenalty = 120 * time.Millisecond
 	// firstBatchTimeout is the time from a leader's own vote to the first one that it forwards.
 	firstBatchTimeout = 50 * time.Millisecond
+	// A leader's timeouts grow by up to maxBusyExtension from minBusyUtilization of the local processor to its saturation.
+	minBusyUtilization, maxBusyExtension = 0.2, 800 * time.Millisecond
 	// refusedBackoffStep lets the delay between the rounds of a refused write reach its maximum.
 	refusedBackoffStep = 5
 	// Above maxIdleLoadDelay, the load is a likelier cause of a timeout than the leader.
@@ -139,6 +141,8 @@ func (c *Call) lead(useful ring.Slots) {
 	monitors := c.rankForwarders(t.Route.Monitors&^summary.used, func(slot int) time.Duration { return c.computeLeaderPenalty(slot, useful) })
 	leader, probes := monitors[0], c.chooseProbes(monitors)
 	a := assignment{forward: t.listUnanswered().Without(leader) &^ probes, level: c.getLevel()}
+	// Only the first leader may decline, because all seem overloaded to themselves after a sudden rise of the load.
+	a.mayDecline = len(c.exchanges) == 0 && !c.IsPrepared
 	// A probe may be faulty or dead, so only half of them count.
 	a.voteCount = max(t.Config().Quorum()-useful.With(leader).Count()-probes.Count()/2, 1)
 	if c.countWorkingLeaders() > 0 {
@@ -206,6 +210,12 @@ func (c *Call) chooseProbes(monitors []int) (probes ring.Slots) {
 // isLeading reports whether the receiver of x is the leader of a write.
 func (x *exchange) isLeading() bool { return x.call.policy.isBroadcast && x.voteCount > 0 }
 
+// computeBusyExtension covers the queues of busy machines, which a second leader would lengthen: it repeats all the work.
+func (c *Collector) computeBusyExtension() time.Duration {
+	level := (c.env.GetProcessorUtilization() - minBusyUtilization) / (1 - minBusyUtilization)
+	return time.Duration(min(max(level, 0), 1) * float64(maxBusyExtension))
+}
+
 // estimateProgressTimeout returns the time after which a leader is overdue without an authentic forwarded vote.
 func (x *exchange) estimateProgressTimeout() time.Duration {
 	collector, progress := x.call.collector, maxProgressTime
@@ -213,7 +223,8 @@ func (x *exchange) estimateProgressTimeout() time.Duration {
 		progress = collector.writeTimes.progress
 	}
 	rtt := min(cmp.Or(collector.ranker.GetRTT(x.receiver.ID), 2*rpc.AssumedRTT), maxProgressTime)
-	return rpc.AddTimeoutMargin(max(progress, rtt)) + firstBatchTimeout + x.queueDelay + 2*computeUploadTime(x.call.policy.querySize)
+	localDelay := x.queueDelay + collector.computeBusyExtension()
+	return rpc.AddTimeoutMargin(max(progress, rtt)) + firstBatchTimeout + localDelay + 2*computeUploadTime(x.call.policy.querySize)
 }
 
 // noteDirectWriteVote measures the commits at the second direct vote of a call, because the first may be that of a faulty
@@ -245,5 +256,6 @@ func (x *exchange) awaitQuorum(vote message.Vote) {
 		c.collector.writeTimes.addSample(now, elapsed)
 	}
 	elapsed = max(elapsed, c.collector.writeTimes.progress)
-	x.restartTimeout((minQuorumTimeout + 2*elapsed + computeUploadTime(treeCopyCount*c.policy.querySize)) * time.Duration(max(c.countWorkingLeaders(), 1)))
+	timeout := minQuorumTimeout + 2*elapsed + computeUploadTime(treeCopyCount*c.policy.querySize) + c.collector.computeBusyExtension()
+	x.restartTimeout(timeout * time.Duration(max(c.countWorkingLeaders(), 1)))
 }

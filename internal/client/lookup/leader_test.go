@@ -44,6 +44,77 @@ func TestPutReachesAllMembersWithoutRetransmissions(t *testing.T) {
 	}
 }
 
+func TestPutOfAPresenceRecordNeedsNoHelper(t *testing.T) {
+	c, members, proof, _ := static.StartHomeGroup(t)
+	saved, datagramCount := measurePut(c, c.AddIdleReader(proof, 0), record.Record{Name: "presence", Value: make([]byte, 750)})
+	requireStored(t, members, saved)
+	require.Less(t, datagramCount, 240)
+}
+
+// countLeaders counts the writes that members are asked to lead from now on.
+func countLeaders(members []*static.Peer) *int {
+	leaderCount := new(int)
+	for _, p := range members {
+		p.Intercept = func(request *rpc.Request) bool {
+			if write, isWrite := request.Message.(*message.Write); isWrite && write.VoteCount > 0 {
+				*leaderCount++
+			}
+			return false
+		}
+	}
+	return leaderCount
+}
+
+func TestWriterOnABusyProcessorWaitsForItsLeader(t *testing.T) {
+	c, members, proof, _ := static.StartHomeGroup(t)
+	writer, leaderCount := c.AddIdleReader(proof, 0), countLeaders(members)
+	measurePut(c, writer, record.Record{Name: "first"})
+	*leaderCount, writer.Utilization = 0, 0.95
+	writer.Delay += 250 * time.Millisecond
+	measurePut(c, writer, record.Record{Name: "second"})
+	require.Equal(t, 2, *leaderCount)
+}
+
+// reportUtilization sets the utilization of reporters, and lets every monitor know it.
+func reportUtilization(c *static.Cluster, proof *ring.Proof, reporters []*static.Peer, utilization float64) {
+	for _, p := range reporters {
+		p.Utilization = utilization
+		for slot := range proof.Config().Monitors().All() {
+			p.Endpoint.Send(proof.Config().Contact(slot), &message.Heartbeat{})
+		}
+	}
+	c.RunFor(time.Second)
+}
+
+func TestOverloadedMembersStoreWritesAndVoteOnlyIfTheQuorumNeedsThem(t *testing.T) {
+	c, members, proof, _ := static.StartHomeGroup(t)
+	overloadedMonitors, overloadedOthers := members[:6], members[30:36]
+	reportUtilization(c, proof, members, 0.5)
+	reportUtilization(c, proof, slices.Concat(overloadedMonitors, overloadedOthers), 1)
+	for index := range 12 {
+		saved := c.Put(c.AddIdleReader(proof, 0), record.Record{Name: fmt.Sprint("key", index)})
+		c.RunFor(500 * time.Millisecond)
+		requireStored(t, members, saved)
+	}
+	require.Zero(t, static.CountSent(overloadedMonitors, "write"))
+	require.Zero(t, static.CountSent(overloadedOthers, "vote_reply"))
+
+	static.KillPeers(members[43:])
+	c.Put(c.AddIdleReader(proof, 0), record.Record{Name: "bare quorum"})
+}
+
+// The monitors have not yet learned that all members are saturated.
+func TestSuddenGeneralOverloadCostsAWriteOneRefusal(t *testing.T) {
+	c, members, proof, _ := static.StartHomeGroup(t)
+	reportUtilization(c, proof, members, 0.5)
+	for _, p := range members {
+		p.Utilization = 1
+	}
+	leaderCount := countLeaders(members)
+	c.Put(c.AddIdleReader(proof, 0), record.Record{Name: "key"})
+	require.Equal(t, 3, *leaderCount)
+}
+
 func TestWriterUploadsOneCopyOfABlob(t *testing.T) {
 	c, members, proof, _ := static.StartHomeGroup(t)
 	writer := c.AddIdleReader(proof, 0)

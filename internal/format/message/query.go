@@ -61,6 +61,8 @@ type QueryHeader struct {
 	// VoteCount, if positive, lets the receiver choose among Forward until it has that many equal
 	// votes, or a quorum with its own.
 	VoteCount uint8
+	// MayDecline lets an overloaded leader of a Write leave it to another one. A Read omits it.
+	MayDecline bool
 	// ShedLevel, up to MaxShedLevel, orders the reads under overload: members drop the highest
 	// levels first. A forwarded query omits it.
 	ShedLevel uint8
@@ -239,7 +241,7 @@ func (m *Write) IsNewerBase(r *record.Record) bool {
 // Code implements wire.Value.
 func (m *Write) Code(c *wire.Codec) {
 	hasWork := m.Work != 0
-	m.code(c, &hasWork)
+	m.code(c, &hasWork, &m.MayDecline)
 	if hasWork {
 		wire.Uint(c, &m.Work)
 	}

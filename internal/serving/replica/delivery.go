@@ -9,6 +9,7 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/fanout"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/transport"
@@ -17,7 +18,8 @@ import (
 const (
 	// A leader uploads the copies of a write itself if that takes at most maxDirectTime. Otherwise it and each of up to
 	// maxHelpers other members upload for about shareTime, which the upload limit passes as one burst.
-	maxDirectTime, shareTime = 260 * time.Millisecond, 200 * time.Millisecond
+	// Helpers cost a tenth more datagrams, because all members then vote.
+	maxDirectTime, shareTime = 450 * time.Millisecond, 200 * time.Millisecond
 	maxHelpers               = 8
 )
 
@@ -64,13 +66,26 @@ func (c *writeCollector) needsHelpers(memberCount int) bool {
 // start makes the first deliveries. If records need helpers, a leader asks all members at once: those get the records anyway,
 // and one helper can then fail without a timeout.
 func (c *writeCollector) start() {
-	c.candidates = slices.DeleteFunc(c.forwarder.rankMembers(c.config), func(slot int) bool { return !c.slots.Has(slot) })
+	if c.voteCount > 0 {
+		c.overloaded = fanout.ListOverloadedMembers(c.forwarder.env, c.forwarder.transport, c.config)
+	}
+	ranked := c.forwarder.ranker.Rank(c.config, c.config.AllSlots(), c.computePenalty)
+	c.candidates = slices.DeleteFunc(ranked, func(slot int) bool { return !c.slots.Has(slot) })
 	count := c.voteCount + firstSpareCount
 	if c.voteCount == 0 || c.hasRecords() && c.needsHelpers(count) {
 		count = len(c.candidates)
 	}
 	c.deliverToNext(count)
 	c.advance()
+}
+
+// computePenalty ranks overloaded members behind the others, and silent ones last. A quorum then rarely needs their commits.
+func (c *writeCollector) computePenalty(slot int) time.Duration {
+	penalty := c.forwarder.computeSilencePenalty(c.config.Members[slot].ID)
+	if c.overloaded.Has(slot) {
+		penalty += fanout.Penalty
+	}
+	return penalty
 }
 
 // deliverToNext passes the write to the first count candidates.
@@ -153,7 +168,7 @@ func (c *writeCollector) rankHelpers() []int {
 	if ownSlot := c.config.FindSlot(f.transport.Self()); ownSlot >= 0 {
 		helpers = helpers.Without(ownSlot)
 	}
-	return f.ranker.RankForwarders(c.config, helpers, func(slot int) time.Duration { return f.computeSilencePenalty(c.config.Members[slot].ID) })
+	return f.ranker.RankForwarders(c.config, helpers, c.computePenalty)
 }
 
 // deliver sends one copy, which waits for queueDelay in the upload queue.

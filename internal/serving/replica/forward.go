@@ -118,6 +118,11 @@ func (f *forwarder) computeSilencePenalty(id identity.ID) time.Duration {
 	return 2 * fanout.Penalty
 }
 
-func (f *forwarder) rankMembers(config *ring.Config) []int {
-	return f.ranker.Rank(config, config.AllSlots(), func(slot int) time.Duration { return f.computeSilencePenalty(config.Members[slot].ID) })
+// shouldDecline reports whether the local peer leaves write to a leader with a less busy processor. config may be nil.
+func (f *forwarder) shouldDecline(write *message.Write, config *ring.Config) bool {
+	if !write.MayDecline || config == nil || fanout.ComputeOwnExcessLevel(f.env, f.transport, config) < 0.5 {
+		return false
+	}
+	monitors := config.Monitors()
+	return 2*(fanout.ListOverloadedMembers(f.env, f.transport, config)&monitors).Count() <= monitors.Count()
 }

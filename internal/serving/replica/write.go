@@ -43,7 +43,7 @@ func (v *Replica) handleWrite(request *rpc.Request, write *message.Write) {
 		header.Forward = config.AllSlots()
 		write = write.CopyWithHeader(header).(*message.Write)
 	}
-	if !request.Admit(describeWrite(write, config)) {
+	if v.forwarder.shouldDecline(write, config) || !request.Admit(describeWrite(write, config)) {
 		request.Reply(&message.Busy{})
 		return
 	}

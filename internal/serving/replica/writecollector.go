@@ -47,6 +47,8 @@ type writeCollector struct {
 	// candidates have no delivery, and are in order of rank. reassigned holds those whose helper has failed.
 	candidates []int
 	reassigned ring.Slots
+	// overloaded is set in a leader, to the result of fanout.ListOverloadedMembers.
+	overloaded ring.Slots
 	deliveries []*delivery
 	// commitTimes is sorted. It holds the time that each direct vote has taken beyond its round trip.
 	commitTimes []time.Duration
