@@ -57,8 +57,9 @@ Only the remaining time is passed on, so churn cannot extend a hold. A member's 
 | The hold of half of the members | Failed `TestHoldOfASuspendedMinorityIsNotTakenOver`: three of the six others were enough |
 | **The hold of most members** | Built |
 
-**Cost.** Two new messages. One request to each member of one group at a peer's first measurement, and at each measurement for four hours after a step or a suspend.
+**Cost.** Two new messages. A query at a peer's first measurement, and at each measurement for four hours after a step or a suspend.
+My first version asked all 64 members, which cost 1.4 datagrams per peer-second in the minute in which 400 simulated peers first measured. It now asks 12, and the rest only if one has a hold or four are silent.
 After a correction of slow clocks, or a suspend of most members, newcomers erase late too, until the hold ends. `spec/blob.pml` has no steps of all clocks, so only tests cover this rule.
 
 **Tests.** `TestRotationDuringAStepOfAllClocksErasesNoLiveValue` was the expected failure. Without the fix, `TestNewcomersDuringAStepOfAllClocksCopyAndKeepLiveValues` keeps 5, 0 and 0 of 8 copies with 6, 12 and 40 peers,
-and `TestMembersThatRestartDuringAStepOfAllClocksTakeOverTheRestOfTheHold` none of 14.
+and `TestMembersThatRestartDuringAStepOfAllClocksTakeOverTheRestOfTheHold` none of 14. `TestRestartedMemberAsksItsWholeGroupOnlyDuringAStep` covers the sample.

@@ -17,9 +17,14 @@ import (
 // So a peer erases by the lowest of its recent measurements. One that has none from before a step takes over the hold of
 // the group. One that has seen a step asks the group too, because its own suspend looks the same.
 
-// intervalsPerHold is the number of times Options.Interval for which a step forward of the network time must last
-// before it erases anything.
-const intervalsPerHold = 16
+const (
+	// intervalsPerHold is the number of times Options.Interval for which a step forward of the network time must last
+	// before it erases anything.
+	intervalsPerHold = 16
+	// A query first asks holdSampleSize random members, and ends if the first holdSampleQuorum replies have no hold. Colluders
+	// are that many in about one of 1,000 samples, and then end the hold of one peer.
+	holdSampleSize, holdSampleQuorum = 12, 9
+)
 
 var errHoldUnknown = errors.New("fewer than a majority of the members have answered erasure_hold_request")
 
@@ -70,28 +75,42 @@ func (p *Pruner) queryGroupHold(key keyspace.Key, networkTime time.Time, onDone 
 		onDone(hold{}, errHoldUnknown)
 		return
 	}
-	query := &holdQuery{config: proof.Config(), networkTime: networkTime, startedAt: p.options.Env.Now(), onDone: onDone}
-	request, options := &message.ErasureHoldRequest{UnixSeconds: uint64(networkTime.Unix())}, rpc.CallOptions{Timeout: measurementTimeout}
-	for slot, member := range query.config.Members {
-		if member.ID == p.options.ID {
-			query.cancels = append(query.cancels, p.options.Env.After(0, func() { query.addReply(own, nil) }))
-		} else {
-			query.cancels = append(query.cancels, rpc.Call(p.options.Transport, query.config.Contact(slot), request, options, query.addReply))
-		}
+	config := proof.Config()
+	query := &holdQuery{
+		pruner: p, config: config, own: own, networkTime: networkTime, startedAt: p.options.Env.Now(), onDone: onDone,
+		slots: p.options.Env.Random().Perm(config.Size()),
 	}
+	query.requestHolds(min(holdSampleSize, config.Size()))
 }
 
 // holdQuery collects the holds of the members of config.
 type holdQuery struct {
+	pruner      *Pruner
 	config      *ring.Config
+	own         *message.ErasureHoldReply
 	networkTime time.Time
 	startedAt   time.Duration
 	onDone      func(hold, error)
-	cancels     []env.Cancel
+	// slots is a random permutation. cancels has an entry for each one that was asked.
+	slots   []int
+	cancels []env.Cancel
 
 	endedCount, replyCount, withoutHoldCount int
 	// lags and remainders have one entry for each member that has measured, in seconds.
 	lags, remainders []uint32
+}
+
+// requestHolds asks further members, until q has asked memberCount.
+func (q *holdQuery) requestHolds(memberCount int) {
+	o := q.pruner.options
+	request, options := &message.ErasureHoldRequest{UnixSeconds: uint64(q.networkTime.Unix())}, rpc.CallOptions{Timeout: measurementTimeout}
+	for _, slot := range q.slots[len(q.cancels):memberCount] {
+		if contact := q.config.Contact(slot); contact.ID == o.ID {
+			q.cancels = append(q.cancels, o.Env.After(0, func() { q.addReply(q.own, nil) }))
+		} else {
+			q.cancels = append(q.cancels, rpc.Call(o.Transport, contact, request, options, q.addReply))
+		}
+	}
 }
 
 func (q *holdQuery) addReply(reply *message.ErasureHoldReply, err error) {
@@ -105,18 +124,26 @@ func (q *holdQuery) addReply(reply *message.ErasureHoldReply, err error) {
 			q.withoutHoldCount++
 		}
 	}
-	if q.endedCount < q.config.Size() && q.withoutHoldCount < q.config.Majority() {
-		return
+	isSample, hasHold := len(q.cancels) < q.config.Size(), q.withoutHoldCount < len(q.lags)
+	switch {
+	case isSample && (hasHold || q.endedCount-q.replyCount > holdSampleSize-holdSampleQuorum):
+		q.requestHolds(q.config.Size())
+	case isSample && q.replyCount == holdSampleQuorum || q.withoutHoldCount >= q.config.Majority():
+		q.finish(hold{}, nil)
+	case q.endedCount < q.config.Size():
+	case q.replyCount < q.config.Majority():
+		q.finish(hold{}, errHoldUnknown)
+	default:
+		lag, remaining := q.findSupported(q.lags), q.findSupported(q.remainders)
+		q.finish(hold{q.networkTime.Add(-lag), q.startedAt, q.startedAt + remaining}, nil)
 	}
+}
+
+func (q *holdQuery) finish(groupHold hold, err error) {
 	for _, cancel := range q.cancels {
 		cancel()
 	}
-	if q.replyCount < q.config.Majority() {
-		q.onDone(hold{}, errHoldUnknown)
-		return
-	}
-	lag, remaining := q.findSupported(q.lags), q.findSupported(q.remainders)
-	q.onDone(hold{q.networkTime.Add(-lag), q.startedAt, q.startedAt + remaining}, nil)
+	q.onDone(groupHold, err)
 }
 
 // findSupported returns the highest of seconds that most of them reach, and more than FaultLimit. So neither colluders nor a

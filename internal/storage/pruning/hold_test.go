@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
@@ -104,4 +105,22 @@ func TestHoldOfASuspendedMinorityIsNotTakenOver(t *testing.T) {
 	short := r.putDraft(record.Record{Name: "short"}, time.Minute)
 	r.RunFor(holdTestInterval)
 	require.Equal(t, 3, r.countCopies(short), "only the suspended members erase late")
+}
+
+func TestRestartedMemberAsksItsWholeGroupOnlyDuringAStep(t *testing.T) {
+	slowtest.Skip(t)
+	const groupSize, sampleSize = 16, 12
+	r := startExpiringRange(t, groupSize, groupSize)
+	requestCounts := map[int]int{}
+	r.IsWithheld = func(sender *cluster.Peer, m message.Message) bool {
+		if _, isRequest := m.(*message.ErasureHoldRequest); isRequest {
+			requestCounts[sender.Index]++
+		}
+		return false
+	}
+	r.restartWithClockOffset(0, 0)
+	require.InDelta(t, sampleSize, requestCounts[0], 1)
+	r.restartWithClockOffset(1, 30*day)
+	require.GreaterOrEqual(t, requestCounts[1], groupSize-1)
+	require.Equal(t, groupSize*len(r.records), r.countCopies(r.records...))
 }
