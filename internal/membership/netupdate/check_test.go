@@ -150,3 +150,17 @@ func TestKnownBugReplacedMembersServeUntilTheirNextLeaseRequest(t *testing.T) {
 	}))
 	knownbug.ExpectMiss(t, "time until the members stop", c.Now()-reconnectedAt, 16*time.Second, bound)
 }
+
+func TestRepeatedSearchesForTheSupervisorAskFewRandomPeers(t *testing.T) {
+	c := startCluster(t)
+	c.SupervisorHost.Kill()
+	countRevisions := func() (messageCount uint64) {
+		for _, p := range c.Peers {
+			messageCount += p.Transport.Stats().Sent["network_revision"].Messages
+		}
+		return messageCount
+	}
+	previousCount := countRevisions()
+	c.RunFor(10 * time.Minute)
+	require.Less(t, (countRevisions()-previousCount)/peerCount, uint64(30), "a search after each failed registration takes 34")
+}

@@ -71,6 +71,8 @@ type Service struct {
 	checkRequestCount int
 	// checkedAt is when that check began, or zero.
 	checkedAt time.Duration
+	// searchedAt starts the current interval of SearchForSupervisor.
+	searchedAt time.Duration
 	// mayBeOutdated is set by any thread that has met an unknown signature or reset since then.
 	mayBeOutdated atomic.Bool
 	// bootstrapCursor selects the bootstrap peer to ask at nextBootstrapCheckAt.
@@ -168,8 +170,14 @@ func (s *Service) CheckPeer(peer ring.Contact) { s.compareRevisions(peer, func()
 func (s *Service) CheckRandomPeers() { s.compareWithSample(checkSize) }
 
 // SearchForSupervisor compares revisions because the supervisor does not answer: it may have a new key or address.
+// In an outage every peer does so after each failed registration, and each random peer costs both sides a key agreement.
+// A peer whose periodic check is answered therefore asks random ones only as often as that runs.
 func (s *Service) SearchForSupervisor() {
-	s.CheckRandomPeers()
+	interval := s.network.Timing.Lease / 2
+	isChecked := len(s.checkedPeers) == checkSize && env.IsRecent(s.checkedAt, s.env.Now(), interval)
+	if env.TryStartInterval(s.env, &s.searchedAt, interval) || !isChecked {
+		s.CheckRandomPeers()
+	}
 	s.checkBootstrapPeer()
 }
 
