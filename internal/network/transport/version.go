@@ -12,11 +12,16 @@ import (
 // versionInterval separates the checks of a silent peer's version, and the warnings about it.
 const versionInterval = time.Minute
 
+// departedVersionInterval replaces it while other peers answer. A silent one has then usually left.
+const departedVersionInterval = 10 * time.Minute
+
 // versionState explains the silence of peers that drop the datagrams of this version.
 type versionState struct {
 	err                 atomic.Pointer[packet.VersionError]
 	checkedAt, loggedAt time.Duration
 	stopExpiry          env.Cancel
+	// hasCompatiblePeer is set by an authentic datagram since checkedAt.
+	hasCompatiblePeer bool
 }
 
 // GetVersionError returns a *packet.VersionError if a peer has recently reported another version. It
@@ -33,8 +38,12 @@ func (t *Endpoint) checkVersionIfSilent(c *call) {
 	if c.attemptCount == 0 || c.via.getNextHop(c.peer).lastReceived != 0 || c.options.IsNamedByRequester {
 		return
 	}
-	if now := t.env.Now(); now-c.startedAt > initialRTT && !env.IsRecent(t.version.checkedAt, now, versionInterval) {
-		t.version.checkedAt = now
+	interval := versionInterval
+	if t.version.hasCompatiblePeer && t.version.err.Load() == nil {
+		interval = departedVersionInterval
+	}
+	if now := t.env.Now(); now-c.startedAt > initialRTT && !env.IsRecent(t.version.checkedAt, now, interval) {
+		t.version.checkedAt, t.version.hasCompatiblePeer = now, false
 		t.Discover(c.via.address, 2*initialRTT, func(identity.ID, error) {})
 	}
 }

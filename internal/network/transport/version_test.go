@@ -43,3 +43,15 @@ func TestFramesOfANewerBuildAreSkipped(t *testing.T) {
 	assert.Len(t, server.requests, 1)
 	assert.Empty(t, server.Stats().Drops)
 }
+
+func TestDepartedPeerGetsFewVersionChecksWhileOthersAnswer(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server, departed := n.addPeer(0), n.addPeer(0), n.addPeer(0)
+	departed.host.Kill()
+	for range 9 {
+		require.Error(t, n.runCall(client, departed.getContact(), &message.Ping{}, rpc.CallOptions{Timeout: time.Second}).err)
+		require.NoError(t, n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err)
+		n.RunFor(versionInterval)
+	}
+	assert.EqualValues(t, 2, client.Stats().Sent[nameDiscovery].Datagrams, "one check with one retransmission")
+}
