@@ -14,12 +14,20 @@ const (
 	maxIdleTime = 10 * time.Minute
 	// minRetainedCount is the number of links or addresses that stay regardless, which covers the members of a few groups.
 	minRetainedCount = 256
+	// promotionInterval is the precision of the order in a table that is far from full.
+	promotionInterval = 10 * time.Second
 )
+
+// needsPromotion reports whether a use moves an entry to the front of its table. A move touches three other entries,
+// which are rarely in the processor's cache.
+func needsPromotion(promotedAt, now time.Duration, entryCount, capacity int) bool {
+	return 2*entryCount >= capacity || !env.IsRecent(promotedAt, now, promotionInterval)
+}
 
 // addressUse holds the times of the latest datagrams to and from one address. A link cannot: a process has
 // two keys, and nobody else can tell that its ephemeral key belongs to its ID.
 type addressUse struct {
-	sentAt, receivedAt time.Duration
+	sentAt, receivedAt, promotedAt time.Duration
 	// chosenAt is the time of the latest request to the address that no other peer has directed there.
 	chosenAt time.Duration
 	// chosenID is the peer that this request has expected there.
@@ -27,7 +35,11 @@ type addressUse struct {
 }
 
 func (s *socketState) openAddressUse(address netip.AddrPort) *addressUse {
-	use, found := s.addressUses.Get(address)
+	use, found := s.addressUses.Peek(address)
+	if found && needsPromotion(use.promotedAt, s.env.Now(), s.addressUses.Len(), min(s.maxLinks, DefaultMaxLinks)) {
+		use.promotedAt = s.env.Now()
+		s.addressUses.Get(address)
+	}
 	if !found {
 		lru.RemoveIdle(s.addressUses, minRetainedCount, func(oldest *addressUse) bool {
 			return s.env.Now()-max(oldest.sentAt, oldest.receivedAt) > maxIdleTime
