@@ -9,15 +9,7 @@ const (
 	// utilizationInterval is the shortest time between two samples of a UtilizationMeter, and utilizationWindow the
 	// time constant of their average. A longer one would let all processes of a machine overshoot together.
 	utilizationInterval, utilizationWindow = 2 * time.Second, 5 * time.Second
-	// The busy level rises from 0 to 1 between these utilizations.
-	minBusyUtilization, maxBusyUtilization = 0.65, 0.9
 )
-
-// GetBusyLevel returns the share, from 0 to 1, of its optional work that a peer should leave to others. All processes of
-// a machine see the same level, so each must shed that share: a common threshold would make them oscillate together.
-func GetBusyLevel(e Env) float64 {
-	return min(max((e.GetProcessorUtilization()-minBusyUtilization)/(maxBusyUtilization-minBusyUtilization), 0), 1)
-}
 
 // UtilizationMeter derives Env.GetProcessorUtilization from a cumulative time. It needs no timer.
 type UtilizationMeter struct {

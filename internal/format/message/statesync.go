@@ -101,6 +101,8 @@ type Summary struct {
 	Hints []EntrySummary
 	// Symbols replace Subtrees if the request has asked for them.
 	Symbols []Symbol
+	// UtilizationPercent is as in RecordBatch.
+	UtilizationPercent uint8
 }
 
 // Code implements wire.Value.
@@ -110,6 +112,7 @@ func (m *Summary) Code(c *wire.Codec) {
 	wire.Slice(c, &m.Subtrees, MaxSubtreeCount)
 	wire.Slice(c, &m.Hints, MaxHintCount)
 	wire.Slice(c, &m.Symbols, MaxSymbolCount)
+	wire.Uint(c, &m.UtilizationPercent)
 }
 
 // Symbol is one element of a sketch: the XOR of some items, and that of their checksums.
@@ -163,7 +166,7 @@ type RecordBatchRequest struct {
 	Bulk bool
 	// IsBackground gives the reply a small share of the upload.
 	IsBackground bool
-	// IsOptional allows Busy as the reply, because the sender has enough other suppliers.
+	// IsOptional allows the receiver to decline, because the sender has enough other suppliers.
 	IsOptional bool
 }
 
@@ -178,11 +181,17 @@ func (m *RecordBatchRequest) Code(c *wire.Codec) {
 // that the sender lacks or has below their lowest useful sequence, and ends with the record that reaches the size limit.
 type RecordBatch struct {
 	Records []*record.Record
+	// UtilizationPercent is that of the processor of the sender, or 100 while it copies the range itself.
+	UtilizationPercent uint8
+	// IsDeclined refuses an optional request. It says nothing about the records that the sender holds.
+	IsDeclined bool
 }
 
 // Code implements wire.Value.
 func (m *RecordBatch) Code(c *wire.Codec) {
 	wire.SliceFunc(c, &m.Records, MaxBulkKeyCount, wire.Ref[record.Record])
+	wire.Uint(c, &m.UtilizationPercent)
+	c.Flags(&m.IsDeclined)
 }
 
 // BulkRecordBatch is a RecordBatch with bulk priority.

@@ -156,7 +156,7 @@ func (s *Learners) startCopy(l *learner) {
 	getSource := func() (*ring.Config, statesync.Scope) {
 		return l.source.Config, statesync.Scope{Source: l.source.Tag, Successor: l.source.Tag}
 	}
-	l.cancelCopy = transfers.CopyInBackground(l.source.Config.Prefix, getSource, func() bool { return true }, func() {
+	l.cancelCopy = transfers.CopyInBackground(l.source.Config.Prefix, getSource, func() statesync.Urgency { return statesync.UrgencyLow }, func() {
 		s.log(l, "learner copied")
 		l.hasCopied = true
 		for slot := range l.inviters.All() {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/membership/lifecycle"
+	"pollen.example/pollen/internal/storage/statesync"
 )
 
 // IsUrgent implements overload.Urgency: a group of the peer is low on slack. If most of its members seem to be
@@ -15,13 +17,30 @@ func (t relayingTransport) IsUrgent() bool {
 	})
 }
 
-// mayCopyInBackground reports whether the group can do without the member's copy for now: the member is one of a few
-// newcomers of an ordinary change, which give partial votes, the others have kept half of the slack, and no further epoch
-// is pending. That needs a quorum of complete members.
-func (m *membership) mayCopyInBackground() bool {
-	newcomers := m.listNewMembers()
-	missing := newcomers | m.getReports().ListVacant() | m.detector.ListUnresponsive(m.config)
-	isHandoffLate := !m.isActive() && m.env.Now()-m.createdAt > m.timing.Stall
-	isNeeded := isHandoffLate || m.stalled || m.pendingSince != 0
-	return m.config.Origin == ring.OriginChange && newcomers.Has(m.slot) && !isNeeded && missing.Count() <= (m.config.FaultLimit()+1)/2
+// getCopyUrgency rates the member's copy. The newcomers of an ordinary change give partial votes, so a group with slack needs their
+// copies only for its next epoch, which takes a quorum of complete members. It needs every copy once that epoch is late.
+func (m *membership) getCopyUrgency() statesync.Urgency {
+	newcomers, faultLimit := m.listNewMembers(), m.config.FaultLimit()
+	missingCount := (newcomers | m.getReports().ListVacant() | m.detector.ListUnresponsive(m.config)).Count()
+	switch {
+	case m.config.Origin != ring.OriginChange || m.stalled || m.isEpochLate():
+		return statesync.UrgencyHigh
+	case newcomers.Has(m.slot) && m.pendingSince == 0 && missingCount <= (faultLimit+1)/2:
+		return statesync.UrgencyLow
+	case m.state.Has(lifecycle.Joined) && !m.state.Has(lifecycle.TookOver) && missingCount <= 2*faultLimit/3:
+		return statesync.UrgencyMedium
+	}
+	return statesync.UrgencyHigh
+}
+
+// isEpochLate reports whether the handoff to the configuration, the agreement on its successor or the handoff to that takes unusually long.
+func (m *membership) isEpochLate() bool {
+	switch now := m.env.Now(); {
+	case len(m.successors) > 0:
+		return now-m.frozenAt > m.timing.Stall/2
+	case !m.isActive():
+		return now-m.createdAt > m.timing.Stall
+	default:
+		return m.dueSince != 0 && now-m.dueSince > m.timing.Stall/4
+	}
 }

@@ -36,7 +36,7 @@ func (m *membership) startAfterCopy(prefix keyspace.Prefix, sources *ring.Config
 		return start()
 	}
 	var cancel env.Cancel
-	cancel = m.transfers.CopyInBackground(prefix, func() (*ring.Config, statesync.Scope) { return sources, buildScope() }, m.mayCopyInBackground, func() { cancel = start() })
+	cancel = m.transfers.CopyInBackground(prefix, func() (*ring.Config, statesync.Scope) { return sources, buildScope() }, m.getCopyUrgency, func() { cancel = start() })
 	return func() { cancel() }
 }
 

@@ -133,6 +133,7 @@ func (c *comparison) requestSummary() {
 	}
 	c.cancelCall = rpc.Call(c.service.Transport, c.Source, request, options, func(summary *message.Summary, err error) {
 		if err == nil {
+			c.service.addReport(c.Source.ID, summary.UtilizationPercent)
 			err = c.handleSummary(request.Subtrees, summary)
 		}
 		if err == nil && c.OnListed != nil {

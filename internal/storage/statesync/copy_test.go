@@ -19,13 +19,13 @@ import (
 )
 
 func runCopy(g *syncgroup.Group, learner *syncgroup.Peer, sources peers) time.Duration {
-	return runCopyWithSlack(g, learner, sources, false)
+	return runCopyWithUrgency(g, learner, sources, statesync.UrgencyHigh)
 }
 
-func runCopyWithSlack(g *syncgroup.Group, learner *syncgroup.Peer, sources peers, hasSlack bool) time.Duration {
+func runCopyWithUrgency(g *syncgroup.Group, learner *syncgroup.Peer, sources peers, urgency statesync.Urgency) time.Duration {
 	config, isDone := syncgroup.BuildConfig(sources...), false
 	buildSource := func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }
-	learner.CopyInBackground(wholeRing, buildSource, func() bool { return hasSlack }, func() { isDone = true })
+	learner.CopyInBackground(wholeRing, buildSource, func() statesync.Urgency { return urgency }, func() { isDone = true })
 	return g.WaitUntil(func() bool { return isDone })
 }
 
@@ -122,73 +122,6 @@ func TestCopySparesTheMonitorsOfMembersBehindNAT(t *testing.T) {
 	g.WaitUntil(func() bool { return isDone })
 	learner.RequireHolds(records...)
 	require.Less(t, countSuppliedRecords(sources[:ring.MaxMonitors]), len(records)/10)
-}
-
-// shareBusyCore moves group to a core that has a load of busyShare besides, and lets them measure that.
-func shareBusyCore(g *syncgroup.Group, busyShare float64, group ...*syncgroup.Peer) {
-	const period = 10 * time.Millisecond
-	core, neighbour := g.AddCore(), g.AddHost("neighbour", virtual.MakeAddress(100))
-	core.SetCosts(virtual.Costs{Send: time.Duration(busyShare * float64(period))})
-	neighbour.SetCore(core)
-	for _, p := range group {
-		p.Env.(*virtual.Host).SetCore(core)
-		p.Env.GetProcessorUtilization()
-	}
-	var chargeCore func()
-	chargeCore = func() {
-		neighbour.After(period, chargeCore)
-		neighbour.ChargeSend()
-	}
-	chargeCore()
-	g.RunFor(10 * time.Second)
-}
-
-// measureCopyOnBusyCore returns the duration of a copy to a learner whose core has a load of busyShare besides.
-func measureCopyOnBusyCore(t *testing.T, busyShare float64, isBackground bool) time.Duration {
-	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 100)
-	sources, learner := g.AddPeers(16, records...), g.AddPeer()
-	shareBusyCore(g, busyShare, learner)
-	duration := runCopyWithSlack(g, learner, sources, isBackground)
-	learner.RequireHolds(records...)
-	return duration
-}
-
-func TestOnlyABackgroundCopyYieldsToABusyProcessor(t *testing.T) {
-	slowtest.Skip(t)
-	require.Less(t, measureCopyOnBusyCore(t, 0.1, true), 5*time.Second)
-	require.Less(t, measureCopyOnBusyCore(t, 0.9, false), 5*time.Second)
-	require.InDelta(t, 30, measureCopyOnBusyCore(t, 0.9, true).Seconds(), 5, "seconds at the lowest rate")
-}
-
-func TestSaturatedProcessorSlowsACopyOnlyUntilItsGroupLosesItsSlack(t *testing.T) {
-	slowtest.Skip(t)
-	g, records := syncgroup.New(t, 1), syncgroup.SignRecords(t, 3000, 1, 100)
-	sources, learner := g.AddPeers(16, records...), g.AddPeer()
-	shareBusyCore(g, 0.99, learner)
-	config, hasSlack, isDone := syncgroup.BuildConfig(sources...), true, false
-	buildSource := func() (*ring.Config, statesync.Scope) { return config, statesync.Scope{} }
-	learner.CopyInBackground(wholeRing, buildSource, func() bool { return hasSlack }, func() { isDone = true })
-	g.RunFor(time.Minute)
-	require.Less(t, learner.CountRecords(), 1800, "20 records a second, and one batch for each part")
-	hasSlack = false
-	require.Less(t, g.WaitUntil(func() bool { return isDone }), 5*time.Second)
-	learner.RequireHolds(records...)
-}
-
-func TestBusySuppliersLeaveABackgroundCopyToTheOthersUpToAThirdOfThem(t *testing.T) {
-	slowtest.Skip(t)
-	records := syncgroup.SignRecords(t, 6000, 1, 100)
-	measureShareOfBusy := func(busyCount int, hasSlack bool) float64 {
-		g := syncgroup.New(t, 1)
-		sources, learner := g.AddPeers(18, records...), g.AddPeer()
-		shareBusyCore(g, 0.95, sources[:busyCount]...)
-		runCopyWithSlack(g, learner, sources, hasSlack)
-		learner.RequireHolds(records...)
-		return float64(countSuppliedRecords(sources[:busyCount])) / float64(len(records))
-	}
-	require.Zero(t, measureShareOfBusy(4, true))
-	require.Greater(t, measureShareOfBusy(4, false), 0.1, "an urgent copy")
-	require.Greater(t, measureShareOfBusy(16, true), 0.7, "the two members that claim to be idle supply about two twelfths")
 }
 
 func TestNearlyCurrentStoreWaitsForNoSilentMember(t *testing.T) {

@@ -1,10 +1,11 @@
 package statesync
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/ring"
 )
 
 // The rates are in records per second. A record takes a small machine a third of a millisecond.
@@ -20,23 +21,57 @@ const (
 	slackCheckInterval = 2 * time.Second
 )
 
-func (c *rangeCopy) isBackground() bool {
-	return !slices.ContainsFunc(c.subscribers, func(s *copySubscriber) bool { return s.hasSlack == nil || !s.hasSlack() })
+// Urgency says how much a group depends on a copy.
+type Urgency int
+
+const (
+	// UrgencyLow leaves the processors and uplinks to lookups.
+	UrgencyLow Urgency = iota
+	// UrgencyMedium means that the group needs most of its running copies, but has a quorum without those on saturated processors.
+	UrgencyMedium
+	// UrgencyHigh is not paced.
+	UrgencyHigh
+)
+
+func (c *rangeCopy) getUrgency() (urgency Urgency) {
+	for _, subscriber := range c.subscribers {
+		urgency = max(urgency, subscriber.getUrgency())
+	}
+	return urgency
 }
 
-// paceRecords charges recordCount records to the peer's background copies. It runs callback when the next request is due,
-// or the copy is no longer in the background.
-func (c *rangeCopy) paceRecords(recordCount int, callback func()) env.Cancel {
+func (c *rangeCopy) isBackground() bool { return c.getUrgency() == UrgencyLow }
+
+func (c *rangeCopy) isPaced() bool {
+	return c.getUrgency() < UrgencyHigh && c.service.Env.GetProcessorUtilization() >= minPacedUtilization
+}
+
+// computeRate returns the limit in records per second, or zero if there is none. sources are the members to compare the local processor with.
+func (c *rangeCopy) computeRate(sources *ring.Config) float64 {
+	if !c.isPaced() {
+		return 0
+	}
+	rate, utilization := float64(maxCopyRate), c.service.Env.GetProcessorUtilization()
+	if c.isBackground() {
+		rate = computeBackgroundRate(utilization)
+	}
+	// The interpolation is geometric, because a burst does harm long before the average utilization shows it.
+	return rate * math.Pow(saturatedCopyRate/rate, computeExcessLevel(utilization, c.service.rankMembers(sources)))
+}
+
+// paceRecords charges recordCount records from sources to the peer's copies. It runs callback when the next request is due,
+// or the urgency is high.
+func (c *rangeCopy) paceRecords(sources *ring.Config, recordCount int, callback func()) env.Cancel {
 	e, budget := c.service.Env, &c.service.copyBudget
-	if utilization := e.GetProcessorUtilization(); utilization >= minPacedUtilization {
-		budget.Charge(e.Now(), time.Duration(float64(recordCount)/computeCopyRate(utilization)*float64(time.Second)))
+	if rate := c.computeRate(sources); rate > 0 {
+		budget.Charge(e.Now(), time.Duration(float64(recordCount)/rate*float64(time.Second)))
 	}
 	dueAt := e.Now() + budget.GetBacklog(e.Now())
 	var cancel env.Cancel
 	var startTimer func()
 	startTimer = func() {
 		cancel = e.After(min(dueAt-e.Now(), slackCheckInterval), func() {
-			if e.Now() < dueAt && c.isBackground() {
+			if e.Now() < dueAt && c.getUrgency() < UrgencyHigh {
 				startTimer()
 			} else {
 				callback()
@@ -47,7 +82,7 @@ func (c *rangeCopy) paceRecords(recordCount int, callback func()) env.Cancel {
 	return func() { cancel() }
 }
 
-func computeCopyRate(utilization float64) float64 {
+func computeBackgroundRate(utilization float64) float64 {
 	computeRamp := func(low, high float64) float64 { return min(max((utilization-low)/(high-low), 0), 1) }
 	return maxCopyRate - computeRamp(minPacedUtilization, maxPacedUtilization)*(maxCopyRate-minCopyRate) -
 		computeRamp(minSaturatedUtilization, maxSaturatedUtilization)*(minCopyRate-saturatedCopyRate)

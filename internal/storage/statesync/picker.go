@@ -16,6 +16,8 @@ const (
 	maxSilence = 10 * time.Second
 	// slowBatchFactor is the multiple of the usual duration of a batch from which its supplier is spared.
 	slowBatchFactor = 3
+	// maxDeclineExcess limits the round trips that a transfer loses if all members are saturated.
+	maxDeclineExcess = 4
 )
 
 // Picker chooses random members of one configuration, and avoids those that have failed.
@@ -27,8 +29,10 @@ type Picker struct {
 	resetCount int
 	// responsive are the members that have given a valid reply.
 	responsive ring.Slots
-	// spared are the members that were slow or busy. Faulty members claim to be neither, so it holds at most a third of all.
-	spared ring.Slots
+	// slow are the members whose batch took much longer than usual.
+	slow ring.Slots
+	// declineExcess is the number of declined requests minus that of the answered ones.
+	declineExcess int
 	// queried are the members whose batch is pending. A slow one would get several before its first reply.
 	queried ring.Slots
 	// usualDuration is a moving average of the durations of batches.
@@ -44,7 +48,35 @@ type Picker struct {
 func (s *Service) NewPicker(config *ring.Config) *Picker { return &Picker{Config: config, service: s} }
 
 // PickSlot returns another member, outside excluded if there is one.
-func (p *Picker) PickSlot(excluded ring.Slots) int {
+func (p *Picker) PickSlot(excluded ring.Slots) int { return p.pickSlot(excluded, 0) }
+
+// pickSupplier is PickSlot for a large reply. It avoids the members that are far busier than the others, then the slow ones, and
+// with isBackground the next busiest. Faulty members claim to be idle, so it spares at most a third of all.
+func (p *Picker) pickSupplier(excluded ring.Slots, isBackground bool) int {
+	var spared ring.Slots
+	spare := func(slot int) {
+		if spared.Count() < p.Config.Size()/3 {
+			spared = spared.With(slot)
+		}
+	}
+	ranking := p.service.rankMembers(p.Config)
+	for _, member := range ranking {
+		if computeExcessLevel(member.utilization, ranking) > 0 {
+			spare(member.slot)
+		}
+	}
+	for slot := range p.slow.All() {
+		spare(slot)
+	}
+	for _, member := range ranking {
+		if isBackground && member.utilization >= minSparedUtilization {
+			spare(member.slot)
+		}
+	}
+	return p.pickSlot(excluded, spared)
+}
+
+func (p *Picker) pickSlot(excluded, spared ring.Slots) int {
 	others, direct, heard := p.Config.AllSlots(), ring.Slots(0), ring.Slots(0)
 	for slot, member := range p.Config.Members {
 		if member.ID == p.service.Transport.Self() {
@@ -75,7 +107,7 @@ func (p *Picker) PickSlot(excluded ring.Slots) int {
 		}
 	}
 	prefer(direct, minDirectCount)
-	prefer(direct&^p.spared, minDirectCount/2)
+	prefer(direct&^spared, minDirectCount/2)
 	if p.avoidsMonitors {
 		prefer(direct&^p.Config.Monitors(), minDirectCount/2)
 	}
@@ -92,19 +124,17 @@ func (p *Picker) MarkFailed(slot int) {
 
 func (p *Picker) markResponsive(slot int) { p.responsive = p.responsive.With(slot) }
 
-func (p *Picker) maySpareMore() bool { return p.spared.Count() < p.Config.Size()/3 }
-
-func (p *Picker) spare(slot int) {
-	if p.maySpareMore() {
-		p.spared = p.spared.With(slot)
-	}
+// allowsDecline reports whether a request to slot is optional. Once the utilization of slot is known, pickSupplier decides.
+func (p *Picker) allowsDecline(slot int) bool {
+	_, isKnown := p.service.findUtilization(p.Config.Members[slot].ID)
+	return !isKnown && p.declineExcess < maxDeclineExcess
 }
 
 // addBatchDuration spares slot if it is much slower than the others, because its uplink is needed for lookups.
 func (p *Picker) addBatchDuration(slot int, duration time.Duration) {
 	p.usualDuration = cmp.Or(p.usualDuration, duration)
 	if duration > slowBatchFactor*p.usualDuration {
-		p.spare(slot)
+		p.slow = p.slow.With(slot)
 	}
 	p.usualDuration += (duration - p.usualDuration) / 16
 }
