@@ -68,6 +68,8 @@ type SummaryRequest struct {
 	// After, if set, asks only for the entries that follow it. It continues a SubtreeSummary that has
 	// MaxSummaryEntries, of a prefix that cannot be split: the keys of a collection have only 32 free bits there.
 	After *keyspace.Key
+	// OmitsHints asks for no hints, because the sender compares with a similar root.
+	OmitsHints bool
 }
 
 // Code implements wire.Value.
@@ -85,6 +87,7 @@ func (m *SummaryRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &m.SymbolEnd)
 	c.Require(m.SymbolStart <= m.SymbolEnd && m.SymbolEnd <= MaxSymbolCount, "invalid range of symbols")
 	wire.Optional(c, &m.After)
+	c.Flags(&m.OmitsHints)
 }
 
 // Summary answers SummaryRequest.

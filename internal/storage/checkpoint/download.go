@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -89,15 +90,25 @@ func (d *download) startAttempt() {
 		Root: &d.digest, UsesSketch: true, IsOpenEnded: true, FailureCount: backoffCount,
 		OnFirstReply: func() { a.repliedAt = h.env.Now() },
 	}
+	if h.signedProposal != nil {
+		comparison.Base, comparison.OmitsHints = *h.signedProposal, true
+	}
 	if d.getMaxNewerCount != nil {
 		comparison.MaxNewerCount = d.getMaxNewerCount()
 	}
 	d.attemptCount, d.running = d.attemptCount+1, append(d.running, a)
 	d.cancelTimer = overload.StartTimer(h.env, h.transport, ratelimit.ComputeBackoff(d.firstDelay, d.firstDelay+callTimeout, backoffCount), overload.Reply, d.startAttempt)
 	a.cancel = h.sync.Compare(comparison, func(difference statesync.Difference, err error) {
-		if err == nil {
+		index := statesync.ApplyChanges(comparison.Base, difference.Changes)
+		switch {
+		case err == nil && (d.getMaxNewerCount == nil || !comparison.OmitsHints || len(h.listMissing(index)) <= d.getMaxNewerCount()):
 			d.stop()
-			d.onIndex(statesync.ApplyChanges(comparison.Base, difference.Changes), difference.Hints, comparison.Source)
+			d.onIndex(index, difference.Hints, comparison.Source)
+			return
+		case d.onFailure != nil && (err == nil || errors.Is(err, statesync.ErrWorkLimit) && h.sync.IsCopying(h.predecessor.Prefix)):
+			// The store lacks too much of the root, whichever source lists it.
+			d.stop()
+			d.onFailure()
 			return
 		}
 		d.running = slices.DeleteFunc(d.running, func(other *attempt) bool { return other == a })

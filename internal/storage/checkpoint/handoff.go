@@ -38,6 +38,8 @@ type handoff struct {
 	// latter whose records are all in the store.
 	roots  []*root
 	stored *root
+	// signedProposal is the index of the latest proposal that the peer has signed, or nil. Other roots differ little from it.
+	signedProposal *store.Index
 	// fallbackAt is when the latest proposal or checkpoint should have succeeded. No merge, poll or pruning starts before.
 	fallbackAt time.Duration
 	// Either role is nil unless it is running.
@@ -92,7 +94,7 @@ func RankMembers(predecessor, successor *ring.Config) (ranking []int) {
 // IsUrgent reports whether a handoff spends datagrams to save time: writes may wait for it, or the group is low on slack.
 func IsUrgent(predecessor, successor *ring.Config, suspects ring.Slots) bool {
 	missingCount := max(successor.ListAbsentFrom(predecessor).Count(), suspects.Count())
-	return successor.Origin == ring.OriginMerge || 3*missingCount > predecessor.FaultLimit()
+	return successor.Origin == ring.OriginMerge || 2*missingCount > predecessor.FaultLimit()
 }
 
 func (h *handoff) isUrgent() bool {
@@ -120,6 +122,12 @@ func (h *handoff) startFallbackTimer(delay time.Duration, wait overload.Wait, ca
 	}
 	cancel = overload.StartTimer(h.env, h.transport, delay, wait, handleExpiry)
 	return func() { cancel() }
+}
+
+// listMissing returns the entries of index that the store lacks.
+func (h *handoff) listMissing(index store.Index) []statesync.Entry {
+	current := h.sync.Store.Snapshot()
+	return statesync.ListNewer(statesync.ListChanges(current, index, h.predecessor.Prefix), current)
 }
 
 func (h *handoff) findRoot(digest ring.Hash) *root {

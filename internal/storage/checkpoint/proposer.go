@@ -8,6 +8,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/network/fanout"
 	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/storage/statesync"
@@ -28,6 +29,7 @@ type proposer struct {
 	signer       *signer
 	startDelay   time.Duration
 	attemptCount int
+	hasYielded   bool
 	// cancels holds the running timer, merge or calls.
 	cancels []env.Cancel
 }
@@ -49,7 +51,7 @@ func startProposer(g *signer) *proposer {
 
 // skipFirstStep stops waiting for a checkpoint of the members' own roots.
 func (p *proposer) skipFirstStep() {
-	if p.attemptCount == 0 {
+	if p.attemptCount == 0 && !p.hasYielded {
 		p.stop()
 		p.scheduleMerge(max(p.startDelay-stepDelay-p.signer.getAge(), 0))
 	}
@@ -61,6 +63,21 @@ func (p *proposer) scheduleMerge(delay time.Duration) {
 	p.cancels = append(p.cancels, p.handoff.startFallbackTimer(delay, wait, p.startMerge))
 }
 
+// computeYieldDelay returns the time for which the member leaves its first merge to the next proposers. A merge costs about 2,000
+// datagrams, which stall an overloaded processor, and it fails while the store is incomplete.
+func (p *proposer) computeYieldDelay() time.Duration {
+	h := p.handoff
+	switch {
+	case p.hasYielded:
+		return 0
+	case h.sync.IsCopying(h.predecessor.Prefix):
+		return 2 * minProposalInterval
+	case fanout.ComputeOwnExcessLevel(h.env, h.transport, h.predecessor) >= 0.5 && !h.isUrgent():
+		return minProposalInterval
+	}
+	return 0
+}
+
 func (p *proposer) startMerge() {
 	h, age := p.handoff, p.signer.getAge()
 	if h.stored != nil {
@@ -69,6 +86,11 @@ func (p *proposer) startMerge() {
 	}
 	// A merge that has not ended starts again too, with a higher limit and with sources that have pruned.
 	p.stop()
+	if delay := p.computeYieldDelay(); delay > 0 {
+		p.hasYielded = true
+		p.scheduleMerge(delay)
+		return
+	}
 	p.scheduleMerge(minProposalInterval + 2*age)
 	h.log("checkpoint merge started")
 	p.attemptCount++
@@ -88,7 +110,15 @@ func (p *proposer) startMerge() {
 		},
 	}, func() {
 		merged := h.sync.Store.Snapshot()
-		p.propose(merged, buildHints(merged, statesync.ListChanges(merged, base, h.predecessor.Prefix), differences))
+		propose := func() {
+			p.propose(merged, buildHints(merged, statesync.ListChanges(merged, base, h.predecessor.Prefix), differences))
+		}
+		if h.selectCheckpoint() == nil {
+			propose()
+		} else {
+			// A checkpoint has come during the merge, and all members are fetching its records.
+			p.cancels = append(p.cancels, h.startFallbackTimer(0, 0, propose))
+		}
 	}))
 }
 

@@ -185,6 +185,9 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 			// Other members fetch the index from their collector, even if that cannot sign it.
 			h.publishRoot(index, hints, source)
 			latest.reply = g.sign(index)
+			if _, isSigned := latest.reply.(*message.CheckpointSignature); isSigned {
+				h.signedProposal = &index
+			}
 			reply(latest.reply)
 		}
 		g.resolveProposal(proposer, m)

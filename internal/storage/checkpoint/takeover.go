@@ -18,6 +18,14 @@ import (
 // durationPerRecord is the time that each missing record adds to a takeover, while all members fetch.
 const durationPerRecord = 40 * time.Millisecond
 
+// A fetch advances if it stores one in progressDivisor of its missing records in each progressInterval. A colluder can
+// feign that, so it counts for at most maxFetchDuration.
+const (
+	progressDivisor  = 8
+	progressInterval = 3 * stepDelay
+	maxFetchDuration = 4 * callTimeout
+)
+
 // takeover is the role of a member of the successor. It downloads all known checkpoints at once,
 // because that of a colluding proposer may name records that nobody supplies.
 type takeover struct {
@@ -38,6 +46,10 @@ func (s *Service) TakeOver(predecessor, successor *ring.Config, onDone func()) e
 	t := h.takeover
 	if t == nil {
 		t = &takeover{handoff: h, pickers: [2]*statesync.Picker{h.sync.NewPicker(predecessor), h.sync.NewPicker(successor)}}
+		if replaced := predecessor.ListAbsentFrom(successor); replaced.Count() <= predecessor.FaultLimit() {
+			// Most replaced members have failed, which a member that is no monitor may not have noticed.
+			t.pickers[0].Avoided = replaced
+		}
 		h.takeover = t
 		t.schedulePoll(0)
 		for _, r := range h.roots {
@@ -109,17 +121,32 @@ func (t *takeover) startDownload(r *root) {
 
 func (t *takeover) fetchRecords(r *root) {
 	h := t.handoff
-	current := h.sync.Store.Snapshot()
-	missing := statesync.ListNewer(statesync.ListChanges(current, r.index, h.predecessor.Prefix), current)
+	missing := h.listMissing(r.index)
 	if !t.hasFetched {
 		t.hasFetched = true
 		h.postponeFallbacks(min(2*stepDelay+time.Duration(len(missing))*durationPerRecord, 2*callTimeout))
+		t.watchProgress(missing, h.env.Now()+maxFetchDuration)
 	}
 	t.cancels = append(t.cancels, h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {
 		h.log("checkpoint stored", "record_count", len(missing))
 		for h.stored = r; len(t.subscribers) > 0; {
 			(*t.subscribers[0])()
 		}
+	}))
+}
+
+// watchProgress postpones the fallbacks while the fetch of missing advances, because a further merge would only delay it.
+func (t *takeover) watchProgress(missing []statesync.Entry, deadline time.Duration) {
+	h := t.handoff
+	if len(missing) < message.MaxKeyCount || h.isUrgent() || h.env.Now()+progressInterval > deadline {
+		return
+	}
+	t.cancels = append(t.cancels, h.env.After(progressInterval, func() {
+		remaining := statesync.ListNewer(missing, h.sync.Store)
+		if progressDivisor*(len(missing)-len(remaining)) >= len(missing) {
+			h.postponeFallbacks(progressInterval + stepDelay)
+		}
+		t.watchProgress(remaining, deadline)
 	}))
 }
 

@@ -39,6 +39,8 @@ type Comparison struct {
 	Base   store.Index
 	// Root, if set, is the digest of the source's index, which the comparison verifies.
 	Root *ring.Hash
+	// OmitsHints says that Base is close to Root, so that the hints would cost more than the difference.
+	OmitsHints bool
 	// MaxNewerCount limits the entries that are newer at the source, and so the work that it can cause.
 	MaxNewerCount int
 	// FailureCount is the number of earlier attempts. It lengthens the timeout.
@@ -117,7 +119,7 @@ func (s *Service) Compare(options Comparison, onDone func(Difference, error)) en
 func (c *comparison) requestSummary() {
 	firstIndex := max(len(c.subtrees)-message.MaxSubtreeCount, 0)
 	request := &message.SummaryRequest{
-		Scope: c.Scope, Root: c.Root, Prefix: c.Prefix, Salt: c.salt,
+		Scope: c.Scope, Root: c.Root, Prefix: c.Prefix, Salt: c.salt, OmitsHints: c.OmitsHints,
 		Digest: computeFingerprint(c.salt, c.current.Digest(c.Prefix)), Subtrees: slices.Clone(c.subtrees[firstIndex:]),
 	}
 	if last := len(c.pageEnds) - 1; last >= 0 {

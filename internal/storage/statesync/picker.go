@@ -22,7 +22,9 @@ const (
 
 // Picker chooses random members of one configuration, and avoids those that have failed.
 type Picker struct {
-	Config  *ring.Config
+	Config *ring.Config
+	// Avoided are the members that FetchAll asks only after several misses.
+	Avoided ring.Slots
 	service *Service
 	// failed is cleared when it holds most members, which resetCount counts.
 	failed     ring.Slots
