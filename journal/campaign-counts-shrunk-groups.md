@@ -13,4 +13,4 @@ Once nothing else excused a weakened group, two of the 200 seeds failed, each on
 **Change.** `Findings.ShrunkGroup` has its own line in the summary, and its own limit of 1% and three seeds. Later violations in the range are attributed to it.
 Beside the partition, it covers only a group that is not kept full, has dropped no more slots than its predecessor had erased members, and has no colluder beyond those of the lists. Every other weakened group is a failure.
 
-**Tests.** `TestKnownBugRecoveryShrinksAGroupBesideSparePeers` shows the shrink without a partition. The monitor has `TestOnlyTheSlotsOfErasedMembersExplainAShrunkGroup` and `TestShortListExcusesOnlyTheLossOfPeers`.
+**Tests.** The shrink beside peers on probation [is fixed](shrink-beside-probation.md). The monitor has `TestOnlyTheSlotsOfErasedMembersExplainAShrunkGroup` and `TestShortListExcusesOnlyTheLossOfPeers`.

@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/admission"
 	"pollen.example/pollen/internal/format/identity"
-	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/wire"
 )
@@ -146,7 +145,7 @@ func (s *Supervisor) buildList(g *group) {
 	g.isBuilding = true
 	s.buildCount++
 	startedAt, isDue := s.env.Now(), s.isListDue(g)
-	s.drawForGroup(g, admission.CountListSamples(s.network.GroupSize), message.SampleForList, func(drawn sample) {
+	s.drawListSample(g, func(drawn sample) {
 		isShort := drawn.countRegularPeers() < g.config().Size()
 		if probe := g.health.lastProbe; isShort && probe != nil && probe.lacksSurvivors() {
 			// The group is lost or cut off. Lists would only rotate a large ring onto the few peers that the supervisor reaches.

@@ -101,7 +101,7 @@ func (s *Supervisor) evaluateRequest(g *group, members, slots *probe) {
 		// The members have returned, and the group will probably withdraw its request.
 		return
 	}
-	if s.findStalledGroup(request) != g {
+	if s.findStalledGroup(request) != g || s.postponesShrink(g, request) {
 		return
 	}
 	threshold := computePartitionThreshold(stalled, len(s.groups), slots)

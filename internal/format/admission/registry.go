@@ -160,6 +160,17 @@ func (r *Registry) EndProbation() {
 	}
 }
 
+// EndProbationOfRunningPeers is EndProbation without the entries that have failed a challenge since their last renewal.
+// It reports whether any has become eligible.
+func (r *Registry) EndProbationOfRunningPeers(now time.Duration) (hasChanged bool) {
+	for _, entry := range r.entries {
+		if entry.IsLive(now) && !entry.isSilent && now < entry.eligibleAt {
+			entry.eligibleAt, hasChanged = now, true
+		}
+	}
+	return hasChanged
+}
+
 // Remove deletes an entry. It must be called once per entry.
 func (r *Registry) Remove(entry *Entry) {
 	a := entry.address

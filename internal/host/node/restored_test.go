@@ -17,7 +17,6 @@ import (
 	"pollen.example/pollen/internal/membership/stored"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -221,7 +220,7 @@ func TestRestoredMembersCompleteNoRecovery(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-// The list of a network without spares lacks the new identity, so the group has one member less than it could.
+// The network has no spares, and the new identity is on probation.
 func TestRestoredPeerTakesAVacantSlotWithinAMinute(t *testing.T) {
 	slowtest.Skip(t)
 	n := startNetwork(t, 16, 16, 0, cluster.DisableResizes)
@@ -233,13 +232,7 @@ func TestRestoredPeerTakesAVacantSlotWithinAMinute(t *testing.T) {
 	n.RestartPeers(restored)
 	n.RunFor(time.Minute)
 	config := n.waitUntilActive(time.Second, survivors)
-	knownbug.ExpectFailure(t, "the slot of the restored peer", func(t require.TestingT) {
-		require.GreaterOrEqual(t, config.FindSlot(restored[0].Key.ID()), 0, "the slot of the restored peer")
-	}, func() {
-		n.WaitUntilHealthy(2*time.Minute, func(configs []*ring.Config) bool {
-			return configs[0].FindSlot(restored[0].Key.ID()) >= 0
-		})
-	})
+	require.GreaterOrEqual(t, config.FindSlot(restored[0].Key.ID()), 0, "the slot of the restored peer")
 }
 
 func TestRestoredMembersAreReplaced(t *testing.T) {

@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/testnet/cluster"
@@ -40,16 +43,18 @@ func TestSmallPublicNetworkOutlastsChurnAtHalfOfItsPeak(t *testing.T) {
 	n.RequireAllSaved()
 }
 
-// The spare peers have just started, so no list names them yet.
-func TestKnownBugRecoveryShrinksAGroupBesideSparePeers(t *testing.T) {
+// The spare peers have just started, so no list names them yet. Three crashes cause a recovery, and after two a list is due.
+func TestGroupDoesNotShrinkBesidePeersOnProbation(t *testing.T) {
 	slowtest.Skip(t)
-	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
-	config := n.WaitUntilHealthy(time.Minute)[0]
-	n.AddPeers(3)
-	cluster.CrashPeers(n.ListMembers(config)[:3])
-	faultLimit := config.FaultLimit()
-	n.inspectProvenConfigs(2*time.Minute, func(proven *ring.Config) { faultLimit = min(faultLimit, proven.FaultLimit()) })
-	knownbug.ExpectMiss(t, "lowest fault limit", faultLimit, config.FaultLimit(), config.FaultLimit()-1)
-	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
-	n.RequireAllSaved()
+	for crashCount, listInterval := range map[int]time.Duration{2: 10 * time.Second, 3: ring.DefaultTiming().ListInterval} {
+		t.Run(fmt.Sprintf("%d crashes", crashCount), func(t *testing.T) {
+			n := startNetwork(t, 7, 7, 0, cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = listInterval })
+			config := n.WaitUntilHealthy(time.Minute)[0]
+			n.AddPeers(3)
+			cluster.CrashPeers(n.ListMembers(config)[:crashCount])
+			n.inspectProvenConfigs(2*time.Minute, func(proven *ring.Config) { require.Equal(t, 7, proven.Size()) })
+			n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+			n.RequireAllSaved()
+		})
+	}
 }
