@@ -197,10 +197,13 @@ func (m *Write) CopyWithHeader(header QueryHeader) Query {
 // Digest implements Query. It covers the terms, and everything that decides whether a record is valid, so a
 // forwarder cannot obtain a vote on an altered copy.
 func (m *Write) Digest() ring.Hash {
-	buffer := wire.Append([]byte(writeDomain), &m.WriteTerms)
+	const typicalHeaderSize = 256
+	buffer := wire.Append(append(make([]byte, 0, typicalHeaderSize*(1+len(m.Records))), writeDomain...), &m.WriteTerms)
+	var header record.Record
 	for _, r := range m.Records {
 		// The hash stands for the value.
-		hash, header := r.Hash(), *r
+		hash := r.Hash()
+		header = *r
 		header.Value = nil
 		buffer = wire.Append(append(buffer, hash[:]...), &header)
 	}

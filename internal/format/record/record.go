@@ -129,7 +129,7 @@ func DeriveKey(owner identity.ID, name string) keyspace.Key {
 	if IsAccount(owner) {
 		return deriveAccountKey(owner, name)
 	}
-	return sha256.Sum256(append(owner[:], name...))
+	return sha256.Sum256(append(append(make([]byte, 0, 128), owner[:]...), name...))
 }
 
 // DeriveBlobKey returns the key of a blob. expiresAt is zero if it never expires.

@@ -16,7 +16,7 @@ type marker struct {
 	directory string
 	// offsets are those of the existing files. The first is the original one. A restore or a refused rename adds others.
 	offsets []int64
-	// rename is os.Rename, unless a test makes it fail.
+	// rename is renameFile, unless a test makes it fail.
 	rename func(source, target string) error
 	// syncDirectory is the function of that name, unless a test observes it.
 	syncDirectory func(directory string) error
@@ -25,7 +25,7 @@ type marker struct {
 // openMarker finds the marker in directory, or creates one.
 func openMarker(directory string) (*marker, error) {
 	offsets, err := listFileNumbers(directory, markerNameFormat)
-	m := &marker{directory: directory, offsets: offsets, rename: os.Rename, syncDirectory: syncDirectory}
+	m := &marker{directory: directory, offsets: offsets, rename: renameFile, syncDirectory: syncDirectory}
 	if err != nil || len(offsets) > 0 {
 		return m, err
 	}

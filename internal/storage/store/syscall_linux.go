@@ -50,12 +50,35 @@ func syncFile(file *os.File, name string, trap uintptr) error {
 // replace others, that saves a commit of the file system's journal.
 func syncData(file *os.File) error { return syncFile(file, "fdatasync", unix.SYS_FDATASYNC) }
 
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
+// retryInterrupted runs call until no signal interrupts it.
+func retryInterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
 	}
+}
+
+// syncDirectory runs in each commit, so it avoids the system calls by which os.Open offers a file to the poller.
+func syncDirectory(directory string) error {
+	var descriptor int
+	err := retryInterrupted(func() (err error) {
+		descriptor, err = unix.Open(directory, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		return err
+	})
+	if err != nil {
+		return &os.PathError{Op: "open", Path: directory, Err: err}
+	}
+	file := os.NewFile(uintptr(descriptor), directory)
 	return errors.Join(syncFile(file, "fsync", unix.SYS_FSYNC), file.Close())
+}
+
+// renameFile is os.Rename without its search for a directory at target, which costs as much as the rename.
+func renameFile(source, target string) error {
+	if err := retryInterrupted(func() error { return unix.Rename(source, target) }); err != nil {
+		return &os.LinkError{Op: "rename", Old: source, New: target, Err: err}
+	}
+	return nil
 }
 
 // readCached fills buffer from the page cache, and reports whether that held all of it. The call cannot block, so it bypasses

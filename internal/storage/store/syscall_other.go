@@ -15,3 +15,5 @@ func syncDirectory(directory string) error { return fileio.SyncDirectory(directo
 func disableAccessTimes(*os.File) {}
 
 func readCached(*os.File, []byte, int64) bool { return false }
+
+func renameFile(source, target string) error { return os.Rename(source, target) }
