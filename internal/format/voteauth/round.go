@@ -44,3 +44,8 @@ func (r *Round) Prove(itemIndex int) Proof {
 	}
 	return proof
 }
+
+// HasTag reports whether p holds, for slot, the tag of a, which covers one item. A member can thus verify its own vote.
+func (p *Proof) HasTag(slot int, a Authenticator) bool {
+	return p.Voters.Has(slot) && len(a.tags) == 1 && p.tags[(p.Voters&(1<<slot-1)).Count()] == a.tags[0]
+}

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"slices"
 	"time"
 
 	"pollen.example/pollen/internal/format/message"
@@ -39,13 +40,38 @@ func (s *Server) handleDisclosure(request *rpc.Request, m *message.Disclosure) {
 	// The leader may have altered the tags, so the entry excludes too few members to slow its own rounds much.
 	s.excludeVoters(config, invalid, config.FaultLimit()/3)
 	s.transport.Send(read.config.Contact(read.supplier.slot), m)
-	state := s.countFailure(read.supplier, lossWeight)
 	if invalid.Count() > config.FaultLimit() {
-		state.suspectedUntil, state.cause, state.score = s.env.Now()+maxSuspicion, nil, suspectScore
-	}
-	if state.score >= suspectScore {
+		s.banLeader(read.supplier)
+	} else if s.countFailure(read.supplier, lossWeight).score >= suspectScore {
 		s.suspectLeader(read.supplier)
 	}
+}
+
+// forgesOwnVote reports whether result has a vote in the name of the local peer that it has not cast. Only a vote that differs from
+// the present one costs a key agreement.
+func (s *Server) forgesOwnVote(read *servedRead, result *message.ReadResult) bool {
+	config := s.findResultConfig(read, result)
+	if config == nil {
+		return false
+	}
+	slot := config.FindSlot(s.transport.Self())
+	index := slices.IndexFunc(result.Sets, func(set message.VoterSet) bool { return slot >= 0 && set.Voters.Has(slot) })
+	if index < 0 {
+		return false
+	}
+	claimed := result.Sets[index].ListVotes(result.Base)
+	return !slices.Equal(claimed, s.castVotes(&read.ReadSubject, config.Ref)) &&
+		!result.Proof.HasTag(slot, s.signer.Authenticate([]voteauth.Item{read.BuildItem(claimed)}))
+}
+
+// banLeader accuses the leader of r, which has certainly forged a result, and takes over the reads that wait for it. The
+// local entry does not wait for the accusations of others.
+func (s *Server) banLeader(r *relay) {
+	state := &s.openPeer(r.leader).asLeader
+	state.bannedUntil = s.env.Now() + maxSuspicion
+	state.suspectedUntil, state.cause = state.bannedUntil, nil
+	s.suspectLeader(r)
+	s.takeOverReads(r.leader)
 }
 
 // excludeVoters stops asking the slots forgers of config, unless more than limit members would then be excluded.

@@ -86,3 +86,14 @@ func TestMemberLearnsItsExcessLevelFromTheLeader(t *testing.T) {
 	g.runReads(8, 4*time.Second)
 	require.InDelta(t, 1, fanout.ComputeOwnExcessLevel(member, member.Endpoint, g.proof.Config()), 0)
 }
+
+func TestLeaderThatStaysOverloadedDoesNotReturn(t *testing.T) {
+	g, index := startBusyGroup(t)
+	leader := g.members[index]
+	leader.Utilization = 0.8
+	g.runReads(1, time.Second)
+	for range 3 {
+		g.RunFor(50 * time.Second)
+		require.Zero(t, g.countRoundQueries(leader))
+	}
+}

@@ -23,6 +23,9 @@ func (s *Server) handleRound(request *rpc.Request, m *message.Round) {
 	}
 	if config := s.voter.SelectConfig(subjects[0].Keys[0], m.Ref); config != nil {
 		s.addDemand(config, len(subjects))
+		if config.FindSlot(request.From) >= 0 {
+			s.openPeer(request.From).asLeader.workedAt = s.env.Now()
+		}
 	}
 	votes := make([][]message.Vote, len(subjects))
 	for index := range subjects {

@@ -53,6 +53,8 @@ type Server struct {
 	queues  map[ring.Ref]*queue
 	peers   *lru.Cache[identity.ID, *peerState]
 	load    loadState
+	// hasSteppedDown says that the processor is the cause of the latest accusation of the local peer by itself.
+	hasSteppedDown bool
 	// outageProbes follows outageProbeRate.
 	outageProbes ratelimit.Bucket
 	// announcements holds the latest Accusation of the local peer in each configuration.
