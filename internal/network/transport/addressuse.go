@@ -28,6 +28,8 @@ func needsPromotion(promotedAt, now time.Duration, entryCount, capacity int) boo
 // two keys, and nobody else can tell that its ephemeral key belongs to its ID.
 type addressUse struct {
 	sentAt, receivedAt, promotedAt time.Duration
+	// discoveryFailedAt is when the latest discovery of the address timed out, or zero if it was answered.
+	discoveryFailedAt time.Duration
 	// chosenAt is the time of the latest request to the address that no other peer has directed there.
 	chosenAt time.Duration
 	// chosenID is the peer that this request has expected there.

@@ -11,7 +11,11 @@ import (
 	"pollen.example/pollen/internal/network/rpc"
 )
 
-const maxPendingDiscoveries = 256
+const (
+	maxPendingDiscoveries = 256
+	// For failedDiscoveryLifetime after a timeout, a discovery of that address is not retransmitted.
+	failedDiscoveryLifetime = time.Minute
+)
 
 // discovery is a pending question for the ID at an address.
 type discovery struct {
@@ -38,6 +42,9 @@ func (t *Endpoint) transmitDiscovery(d *discovery) {
 	h := packet.Header{Form: packet.FormDiscover, Exchange: d.exchange}
 	t.queueDatagram(label{nameDiscovery, overload.Flow{Class: overload.ClassOwn, IsLocal: true}}, d.address, h.AppendTo(nil))
 	delay := min(new(rttEstimate).getTimeout(d.attemptCount), max(0, d.deadline-t.env.Now()))
+	if t.isDiscoveryFailing(d.address) {
+		delay = max(0, d.deadline-t.env.Now())
+	}
 	d.attemptCount++
 	d.stopTimer = t.env.After(overload.ExtendTimeout(t, delay, overload.Reply), func() {
 		if t.env.Now() < d.deadline {
@@ -45,8 +52,16 @@ func (t *Endpoint) transmitDiscovery(d *discovery) {
 			return
 		}
 		t.finishDiscovery(d)
+		t.openAddressUse(d.address).discoveryFailedAt = t.env.Now()
 		d.onResult(identity.ID{}, rpc.ErrTimeout)
 	})
+}
+
+// isDiscoveryFailing reports whether address has been silent since a recent timeout, while other peers have answered.
+func (t *Endpoint) isDiscoveryFailing(address netip.AddrPort) bool {
+	use, found := t.addressUses.Peek(address)
+	return found && env.IsRecent(use.discoveryFailedAt, t.env.Now(), failedDiscoveryLifetime) &&
+		use.receivedAt < use.discoveryFailedAt && t.lastReceivedAt > use.discoveryFailedAt
 }
 
 func (t *Endpoint) finishDiscovery(d *discovery) {
@@ -60,6 +75,7 @@ func (t *Endpoint) handleIdentity(from netip.AddrPort, h *packet.Header) {
 		return
 	}
 	t.finishDiscovery(d)
+	t.openAddressUse(from).discoveryFailedAt = 0
 	if h.Form == packet.FormIdentity {
 		d.onResult(h.Sender, nil)
 		return

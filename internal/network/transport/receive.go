@@ -69,7 +69,7 @@ func (t *Endpoint) receiveSealed(via path, h *packet.Header, datagram []byte) (d
 		return dropMalformed
 	}
 	now := t.env.Now()
-	t.failureCount, t.version.hasCompatiblePeer = 0, true
+	t.failureCount, t.lastReceivedAt = 0, now
 	peer = t.links.retain(peer)
 	peer.lastReceived, peer.linkConfirmedAt, peer.failureCount, peer.source = now, now, 0, via.address
 	suppressed := t.resetSilence(peer)

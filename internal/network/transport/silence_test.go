@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
@@ -102,4 +103,34 @@ func TestRelayForwardsOnlyTrialsToAPeerWithoutKeepalives(t *testing.T) {
 	server.Send(relay.getContact(), &message.Heartbeat{})
 	n.RunFor(testRTT)
 	assert.NoError(t, n.runCall(client, contact, newPayload(1), rpc.CallOptions{Once: true}).err)
+}
+
+func TestHeartbeatToASilentReachablePeerTakesNoRelay(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, relay, server := n.addPeer(0), n.addPeer(0), n.addPeer(10)
+	contact := server.getContact()
+	contact.Relays = []ring.Contact{relay.getContact()}
+	n.disconnect(server)
+	n.sendLoad(client, 5*time.Second, contact)
+	n.RunFor(10 * time.Second)
+	n.packets = nil
+	client.Send(contact, &message.Heartbeat{})
+	n.RunFor(time.Second)
+	require.Len(t, n.packets, 1)
+	assert.Equal(t, server.host.Address(), n.packets[0].To)
+}
+
+func TestDiscoveryOfASilentAddressIsRetransmittedOnlyWhileNoOtherPeerAnswers(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	client, server := n.addPeer(0), n.addPeer(10)
+	countRequests := func() int {
+		n.packets = nil
+		client.Discover(virtual.MakeAddress(99), 2*time.Second, func(_ identity.ID, err error) { assert.ErrorIs(t, err, rpc.ErrTimeout) })
+		n.RunFor(3 * time.Second)
+		return len(n.packets)
+	}
+	assert.Equal(t, 4, countRequests())
+	assert.Equal(t, 4, countRequests())
+	require.NoError(t, n.runCall(client, server.getContact(), &message.Ping{}, rpc.CallOptions{}).err)
+	assert.Equal(t, 1, countRequests())
 }

@@ -20,8 +20,6 @@ type versionState struct {
 	err                 atomic.Pointer[packet.VersionError]
 	checkedAt, loggedAt time.Duration
 	stopExpiry          env.Cancel
-	// hasCompatiblePeer is set by an authentic datagram since checkedAt.
-	hasCompatiblePeer bool
 }
 
 // GetVersionError returns a *packet.VersionError if a peer has recently reported another version. It
@@ -39,11 +37,11 @@ func (t *Endpoint) checkVersionIfSilent(c *call) {
 		return
 	}
 	interval := versionInterval
-	if t.version.hasCompatiblePeer && t.version.err.Load() == nil {
+	if t.lastReceivedAt > t.version.checkedAt && t.version.err.Load() == nil {
 		interval = departedVersionInterval
 	}
 	if now := t.env.Now(); now-c.startedAt > initialRTT && !env.IsRecent(t.version.checkedAt, now, interval) {
-		t.version.checkedAt, t.version.hasCompatiblePeer = now, false
+		t.version.checkedAt = now
 		t.Discover(c.via.address, 2*initialRTT, func(identity.ID, error) {})
 	}
 }
