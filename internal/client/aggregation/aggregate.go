@@ -37,6 +37,8 @@ const (
 	leafInterval = 400 * time.Millisecond
 	// Above these utilizations of its processor, a leaf and a root leave a request to others unless it is forced.
 	maxLeafUtilization, maxRootUtilization = 0.92, 0.85
+	// A root takes no further leaf from fullRootUpload of its uplink, and loses some above maxRootUpload.
+	fullRootUpload, maxRootUpload = 0.6, 0.8
 	// A request is refused while the accepted work, or the upload queue, exceeds the limit for its
 	// sender and receiver. A root keeps its last capacity for leaves.
 	maxReaderToRootBacklog = 200 * time.Millisecond
@@ -96,11 +98,7 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 	if a.client.transport.IsLinkCongested() || !request.Admit(overload.Work{Class: overload.ClassRead}) {
 		return
 	}
-	maxUtilization := maxLeafUtilization
-	if m.Tier == message.TierRoot {
-		maxUtilization = maxRootUtilization
-	}
-	if !m.IsForced && a.client.env.GetProcessorUtilization() > maxUtilization {
+	if !m.IsForced && a.isBusy(request, m) {
 		request.Reply(&message.Busy{})
 		return
 	}
@@ -146,6 +144,16 @@ func (a *aggregator) handleRequest(request *rpc.Request, m *message.AttestReques
 		})
 		cancelTimeout = a.client.env.After(attestTimeout, withdraw)
 	}
+}
+
+// isBusy reports whether another aggregator should serve m. A root with a full uplink takes no further leaf, and loses its own one by one.
+func (a *aggregator) isBusy(request *rpc.Request, m *message.AttestRequest) bool {
+	e, upload := a.client.env, a.client.transport.GetUploadUtilization()
+	if m.Tier != message.TierRoot {
+		return e.GetProcessorUtilization() > maxLeafUtilization
+	}
+	isKnown := a.sourceUploads.Contains(getSource(request))
+	return e.GetProcessorUtilization() > maxRootUtilization || m.IsFromLeaf && upload > fullRootUpload && (!isKnown || e.Random().Float64() < upload-maxRootUpload)
 }
 
 // refuseRequest sends a reader to the next tier.

@@ -16,9 +16,11 @@ package aggregation
 
 import (
 	"net/netip"
+	"time"
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/quorum"
 	"pollen.example/pollen/internal/format/record"
@@ -34,13 +36,20 @@ type Client struct {
 	network   *ring.Network
 	router    *routing.Router
 	hotKeys   *lru.Cache[keyspace.Key, *hotKey]
+	// failedLeaves holds the leaves whose latest probe has failed. hintCount counts the hints since probedAt.
+	failedLeaves *lru.Cache[identity.ID, struct{}]
+	hintCount    int
+	probedAt     time.Duration
 	// getAddress returns the address of the local peer, or zero. Serve sets it.
 	getAddress func() netip.AddrPort
 }
 
 // NewClient returns a Client.
 func NewClient(e env.Env, t rpc.Transport, network *ring.Network, router *routing.Router) *Client {
-	return &Client{env: e, transport: t, network: network, router: router, hotKeys: lru.New[keyspace.Key, *hotKey](maxHotKeys)}
+	return &Client{
+		env: e, transport: t, network: network, router: router,
+		hotKeys: lru.New[keyspace.Key, *hotKey](maxHotKeys), failedLeaves: lru.New[identity.ID, struct{}](maxFailedLeaves),
+	}
 }
 
 // IsHot reports whether a read of key should go to the aggregators first.

@@ -156,17 +156,20 @@ func (r *Read) Ask(tier message.Tier) {
 		hot.upstream.queue.held, hot.upstream.queue.heldEra = r.reader.GetHeldRecord()
 		c.hotKeys.Add(r.key, hot)
 	}
-	var nonce ring.Hash
-	for offset := 0; offset < len(nonce); offset += 8 {
-		binary.LittleEndian.PutUint64(nonce[offset:], c.env.Random().Uint64())
-	}
 	delay := min(fallbackDelay, max(r.deadline-c.env.Now(), 0)/2)
 	r.hot, r.fallbackAt, r.cancelFallback = hot, c.env.Now()+delay, c.env.After(delay, r.reader.HandleFallback)
 	r.trace.Emit(tracing.Query, identity.ID{}, "key is hot, ask an aggregator")
-	r.cancelNonce = hot.upstream.queue.addNonce(nonce, func(result attested, _ []ring.Hash) {
+	r.cancelNonce = hot.upstream.queue.addNonce(c.drawNonce(), func(result attested, _ []ring.Hash) {
 		if len(r.hinters) > 1 || len(result.Path) >= minSharedPathLength {
 			hot.upstream.usesDirectory, hot.hotUntil = true, c.env.Now()+hotLifetime
 		}
 		r.reader.AddAttestation(result.record, result.tally)
 	})
+}
+
+func (c *Client) drawNonce() (nonce ring.Hash) {
+	for offset := 0; offset < len(nonce); offset += 8 {
+		binary.LittleEndian.PutUint64(nonce[offset:], c.env.Random().Uint64())
+	}
+	return nonce
 }

@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// rootGroupCount groups hold the roots. One root serves about six leaves, so the inner leaves ask only half of them.
+	// rootGroupCount groups hold the roots. One root serves about six leaves.
 	rootGroupCount = 4
 	// readRatePerGroup is the number of reads a second at one entry for which its hints name the leaves of one more group.
-	readRatePerGroup = 12
+	readRatePerGroup = 8
 	// maxAggregatorDraws limits the draws for one sample.
-	maxAggregatorDraws = 16
+	maxAggregatorDraws = 24
 )
 
 // readerGroupCounts holds the number of groups whose monitors serve the readers of each tier. Every root that is in use costs the
@@ -70,5 +70,8 @@ func (p pool) sampleAggregators(count int, isUnused func(identity.ID) bool) (sam
 // Their pool grows with readRate, the reads of key that the member gets in a second.
 func (c *Client) BuildHint(key keyspace.Key, tier message.Tier, count int, readRate float64) *message.KeyHot {
 	readerPool := pool{c, key, tier, min(max(readerGroupCounts[tier], uint64(readRate/readRatePerGroup)), readerGroupCounts[message.TierLeaf])}
-	return &message.KeyHot{Tier: tier, Aggregators: readerPool.sampleAggregators(count, func(identity.ID) bool { return true })}
+	if readRate > 0 {
+		c.probeLeafIfDue(readerPool)
+	}
+	return &message.KeyHot{Tier: tier, Aggregators: readerPool.sampleAggregators(count, func(id identity.ID) bool { return !c.failedLeaves.Contains(id) })}
 }

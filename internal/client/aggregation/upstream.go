@@ -24,8 +24,9 @@ const (
 	aggregatorSampleCount = 2
 	// A reader leaves a tier after minTierRefusals refusals. One may come from a busy or faulty peer.
 	minTierRefusals = 2
-	// An inner leaf asks all roots after wideningFailureCount failures in a row.
-	wideningFailureCount = 3
+	// Each root that is in use costs the members signed votes, so an inner leaf begins with those of one group, and adds
+	// a group for every failuresPerRootGroup failures in a row.
+	failuresPerRootGroup = 2
 	// The first fastRetryCount failures in a row start the next batch at once, and later ones
 	// after slowRetryDelay.
 	fastRetryCount = 8
@@ -33,7 +34,7 @@ const (
 )
 
 // busyReplyRate limits the Busy replies that one upstream follows.
-var busyReplyRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 2}
+var busyReplyRate = ratelimit.Rate{Interval: 5 * time.Second, Burst: 4}
 
 // requestWidths holds how many aggregators a reader asks at once until one has delivered, because
 // it detects one that withholds only by a timeout. The last tier has no capacity for that.
@@ -50,6 +51,8 @@ type upstream struct {
 	queue *nonceQueue
 	// isLeaf is set for the queue of a leaf, which asks one root at a time.
 	isLeaf, servesLastTier bool
+	// isProbe is set if only the first suggestion may be asked.
+	isProbe bool
 	// hintedTier is the tier of the first hint, and minTier the deepest one to which refusals or the hints of a crowd have led.
 	hintedTier, minTier message.Tier
 	// refusalCounts counts the refusals in each tier that has a successor.
@@ -93,7 +96,7 @@ func (u *upstream) addSuggestions(source netip.Addr, tier message.Tier, aggregat
 
 // handleRefusal moves a reader towards the tier after that of from.
 func (u *upstream) handleRefusal(from aggregatorContact, refusal *message.KeyHot) {
-	if u.isLeaf || from.tier == message.TierLeaf {
+	if u.isLeaf || u.isProbe || from.tier == message.TierLeaf {
 		return
 	}
 	u.usesDirectory = true
@@ -125,8 +128,8 @@ func (u *upstream) chooseAggregator() (aggregatorContact, bool) {
 	candidates := pool{u.queue.client, u.queue.key, tier, readerGroupCounts[tier]}
 	if u.isLeaf {
 		candidates.groupCount = rootGroupCount
-		if !u.servesLastTier && u.failureCount < wideningFailureCount {
-			candidates.groupCount /= 2
+		if !u.servesLastTier {
+			candidates.groupCount = min(1+uint64(u.failureCount/failuresPerRootGroup), rootGroupCount) //nolint:gosec // It is positive.
 		}
 	}
 	sample := candidates.sampleAggregators(aggregatorSampleCount, u.isUnused)
