@@ -171,11 +171,15 @@ func (c *ringResetCommand) saveResets(list *ring.ResetList, signedCopy *netfile.
 	if err != nil {
 		return err
 	}
+	// The copy follows the file, because a rerun takes a reset that only the copy has for that of a rehearsal.
+	file.SetResets(list)
+	if err := file.Write(c.Network); err != nil {
+		return err
+	}
 	signedCopy = cmp.Or(signedCopy, file)
 	signedCopy.SetResets(list)
 	signedCopy.WriteSignedCopy(c.RootKey)
-	file.SetResets(list)
-	return file.Write(c.Network)
+	return nil
 }
 
 // runLoader completes options with a client on a real socket.
