@@ -3,6 +3,7 @@ package node_test
 import (
 	"net/netip"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -75,9 +76,23 @@ func TestKnownBugOrderWaitsForTheHandoffOfTheArbiter(t *testing.T) {
 }
 
 // Nine of 16 members survive. Each but one has no direct path to one other. With all paths, the recovery takes 15 s.
+// A single run sometimes meets the target by chance, so the slowest of three crash times counts.
 func TestKnownBugSurvivorsThatSuspectEachOtherDiscardTheirReports(t *testing.T) {
 	slowtest.Skip(t)
+	var durations [3]time.Duration
+	t.Run("crash times", func(t *testing.T) {
+		for index := range durations {
+			t.Run(strconv.Itoa(index), func(t *testing.T) {
+				durations[index] = measureRecoveryWithBrokenPaths(t, time.Duration(index)*7*time.Second)
+			})
+		}
+	})
+	knownbug.ExpectMiss(t, "duration of the recovery", slices.Max(durations[:]), 25*time.Second, 75*time.Second)
+}
+
+func measureRecoveryWithBrokenPaths(t *testing.T, crashDelay time.Duration) time.Duration {
 	n, members := startGroupOf16(t)
+	n.RunFor(crashDelay)
 	config := n.WaitUntilHealthy(time.Second)[0]
 	partners := map[netip.AddrPort]netip.AddrPort{}
 	for index, peer := range members[:8] {
@@ -85,9 +100,10 @@ func TestKnownBugSurvivorsThatSuspectEachOtherDiscardTheirReports(t *testing.T) 
 	}
 	n.DropPackets(func(from, to netip.AddrPort) bool { return partners[from] == to })
 	cluster.CrashPeers(members[9:])
-	knownbug.ExpectMiss(t, "duration of the recovery", n.measureRecoveries(config), 25*time.Second, 75*time.Second)
+	duration := n.measureRecoveries(config)
 	n.RunFor(10 * time.Second)
 	n.RequireAllSaved()
+	return duration
 }
 
 // All 16 ranges stall at once. The supervisor runs, and computation is free.
