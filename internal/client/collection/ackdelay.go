@@ -38,7 +38,7 @@ func (c *Collector) estimateSlack() time.Duration {
 	if c.hasLinkDelay() {
 		return max(c.getAckDelay()+linkSlack-fanout.ComputeLoadExtension(c.transport), 0)
 	}
-	return max(2*c.getAckDelay(), c.router.GetStartupDelay())
+	return 2 * c.getAckDelay()
 }
 
 // measureAckDelay updates Collector.ackDelay from the most punctual entry, which faulty ones cannot delay.

@@ -9,7 +9,6 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
-	"pollen.example/pollen/internal/network/overload"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/network/tracing"
@@ -86,10 +85,7 @@ func (c *Call) startDelegated() {
 		return
 	}
 	c.AddCleanup(collector.router.AwaitEntries(c.Key, c.Trace, c.addReferredEntries))
-	startedAt := collector.env.Now()
-	c.AddCleanup(overload.StartExtensibleTimer(collector.env, func() time.Duration {
-		return startedAt + entrySearchDelay + collector.router.GetStartupDelay()*3/4 - collector.env.Now()
-	}, func() {
+	c.AddCleanup(collector.env.After(entrySearchDelay, func() {
 		if len(d.referred) == 0 {
 			c.awaitRoute()
 		}
@@ -153,7 +149,7 @@ func (c *Call) suspectRoute() {
 	switch latest := c.delegate.latest; {
 	case c.target == nil:
 		c.awaitRoute()
-	case c.locator.cancelStep == nil && latest != nil && !latest.isAnswered() && latest.countRefusals() == 0 && !c.hasLateRoute() && c.isRouteSuspect():
+	case c.locator.cancelStep == nil && latest != nil && !latest.isAnswered() && latest.countRefusals() == 0 && c.isRouteSuspect():
 		c.searchRoute()
 	default:
 		c.watchRoute()
@@ -224,9 +220,4 @@ func (c *Call) noteAttempt(d *delegation) {
 	state.totalCount++
 	c.hasQueried = true
 	c.AddCleanup(d.releaseCall)
-}
-
-// hasLateRoute reports whether the first route arrived only after the latest delegation had begun. The failure of that says nothing about it.
-func (c *Call) hasLateRoute() bool {
-	return c.delegate.totalCount == 1 && c.delegate.latest.request.Ref == ring.Ref{} && c.collector.isQueueing()
 }

@@ -175,7 +175,7 @@ func (c *Call) isRouteSuspect() bool {
 		// An overload explains the lack of votes, and searches would add to it.
 		return false
 	case age < routing.SearchInterval:
-		return max(voteCount, c.delegate.latest.countConfirmations(c.target.Config().Ref)) < min(2, c.target.Config().Quorum())
+		return voteCount < min(2, c.target.Config().Quorum())
 	}
 	return voteCount <= c.target.Config().FaultLimit() || c.round > 2 && !env.IsRecent(c.locator.searchedAt, c.collector.env.Now(), stalledSearchInterval)
 }

@@ -10,7 +10,7 @@ import (
 // on if the load has risen since the start.
 func StartTimer(e env.Env, signal Signal, timeout time.Duration, wait Wait, callback func()) env.Cancel {
 	startedAt := e.Now()
-	return StartExtensibleTimer(e, func() time.Duration { return startedAt + ExtendTimeout(signal, timeout, wait) - e.Now() }, callback)
+	return startExtensibleTimer(e, func() time.Duration { return startedAt + ExtendTimeout(signal, timeout, wait) - e.Now() }, callback)
 }
 
 // signalPollInterval is how soon a timer of StartTrackingTimer notices that the load has fallen.
@@ -20,14 +20,14 @@ const signalPollInterval = time.Second
 // severalfold within seconds, and a long wait would otherwise keep the value of one peak.
 func StartTrackingTimer(e env.Env, signal Signal, timeout time.Duration, wait Wait, callback func()) env.Cancel {
 	startedAt := e.Now()
-	return StartExtensibleTimer(e, func() time.Duration {
+	return startExtensibleTimer(e, func() time.Duration {
 		elapsed := e.Now() - startedAt
 		return min(ExtendTimeout(signal, timeout, wait)-elapsed, max(timeout-elapsed, signalPollInterval))
 	}, callback)
 }
 
-// StartExtensibleTimer runs callback, never from inside the call, once getRemaining is not positive.
-func StartExtensibleTimer(e env.Env, getRemaining func() time.Duration, callback func()) env.Cancel {
+// startExtensibleTimer runs callback, never from inside the call, once getRemaining is not positive.
+func startExtensibleTimer(e env.Env, getRemaining func() time.Duration, callback func()) env.Cancel {
 	var cancel env.Cancel
 	var handleExpiry func()
 	handleExpiry = func() {

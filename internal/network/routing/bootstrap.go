@@ -35,8 +35,6 @@ type bootstrapSet struct {
 	// racedAt is when the latest race began. The waiters run after the next ID, or the end of the last discovery.
 	racedAt time.Duration
 	waiters []func(isFound bool)
-	// firstRacedAt is when the first discovery began, and fastestRTT is the least rtt of peers. Both may be zero.
-	firstRacedAt, fastestRTT time.Duration
 }
 
 func (r *Router) listBootstrapContacts() []ring.Contact {
@@ -68,7 +66,7 @@ func (r *Router) findBootstrapPeer(excluded map[identity.ID]bool) (best ring.Con
 
 // isRacing reports whether the ID of a further bootstrap peer will probably arrive soon.
 func (r *Router) isRacing() bool {
-	return len(r.bootstrap.discoveries) > 0 && env.IsRecent(r.bootstrap.racedAt, r.env.Now(), raceTimeout+r.GetStartupDelay()/2)
+	return len(r.bootstrap.discoveries) > 0 && env.IsRecent(r.bootstrap.racedAt, r.env.Now(), raceTimeout)
 }
 
 // startRace discovers random bootstrap peers whose IDs are unknown, unless isRacing is true already, and returns isRacing.
@@ -95,7 +93,6 @@ func (r *Router) discoverBootstrapID(index int, onDone func(error)) {
 	}
 	startedAt, recordOutcome := r.env.Now(), r.chargeRequest(b.peers[index].Contact)
 	b.racedAt = max(startedAt, 1)
-	b.firstRacedAt = cmp.Or(b.firstRacedAt, b.racedAt)
 	r.transport.Discover(b.peers[index].Address, routeTimeout, func(id identity.ID, err error) {
 		recordOutcome(err == nil)
 		callbacks, waiters := b.discoveries[index], b.waiters
@@ -103,7 +100,6 @@ func (r *Router) discoverBootstrapID(index int, onDone func(error)) {
 		if err == nil {
 			peer, rtt := &b.peers[index], max(r.env.Now()-startedAt, 1)
 			peer.ID, peer.rtt = id, min(cmp.Or(peer.rtt, rtt), rtt)
-			b.fastestRTT = min(cmp.Or(b.fastestRTT, rtt), rtt)
 			r.ranker.AssumeRTT(id, peer.rtt)
 		}
 		for _, onDone := range callbacks {

@@ -67,7 +67,7 @@ func (q *referralQueue) estimateTimeout(referrer ring.Contact) time.Duration {
 		// The reply waits for a challenge, and for the earlier ones.
 		delay += delay + time.Duration(backlog)*rowUploadTime
 	}
-	return rpc.AddTimeoutMargin(delay) + 2*q.router.transport.GetQueueDelay() + q.router.estimateMachineDelay()
+	return rpc.AddTimeoutMargin(delay) + 2*q.router.transport.GetQueueDelay()
 }
 
 func (q *referralQueue) sendBatches() {
@@ -90,7 +90,7 @@ func (q *referralQueue) sendBatch(b *referralBatch, isPadded bool) {
 	}
 	// Without cached routes there may be no other first peer, so a single request is retransmitted.
 	isFirstChoice := b.to.index == 0 && isPadded
-	options := rpc.CallOptions{Timeout: r.estimateCallTimeout(), Once: !isFirstChoice || len(r.table.routes) > 0, IsNamedByRequester: !isFirstChoice, SharesDatagram: !isPadded}
+	options := rpc.CallOptions{Timeout: routeTimeout, Once: !isFirstChoice || len(r.table.routes) > 0, IsNamedByRequester: !isFirstChoice, SharesDatagram: !isPadded}
 	if isPadded {
 		options.ReplySize = len(m.Targets) * int(m.EntryCount) * entrySize
 	}

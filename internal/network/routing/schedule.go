@@ -23,7 +23,7 @@ func (r *Router) estimateLayout() directory.Layout { return directory.Layout(r.E
 
 // startIfUnblocked starts the waiting search s, unless a running one will probably find its route.
 func (r *Router) startIfUnblocked(s *search) {
-	if len(r.running) > int(maxRunningSearches*rpc.AssumedRTT/(rpc.AssumedRTT+r.estimateQueueDelay())) {
+	if len(r.running) > int(maxRunningSearches*rpc.AssumedRTT/(rpc.AssumedRTT+r.transport.GetQueueDelay())) {
 		return
 	}
 	depth := r.EstimateDepth()

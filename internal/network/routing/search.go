@@ -149,7 +149,7 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 	if !options.isBackground {
 		options.scope = key.Prefix(ring.MaxDepth)
 	}
-	s := r.newSearch(key, options, func() time.Duration { return searchTimeout }, onDone)
+	s := r.newSearch(key, options, searchTimeout, onDone)
 	s.baseline = r.FindRoute(key)
 	interval := overload.ExtendTimeout(r.transport, SearchInterval, overload.Fallback)
 	if s.baseline != nil && (options.ConfirmationCount == 0 || options.IsSuspect && env.IsRecent(s.baseline.searchedAt, r.env.Now(), interval)) {
@@ -164,11 +164,9 @@ func (r *Router) Search(key keyspace.Key, options SearchOptions, onDone func(*Ro
 	}
 }
 
-func (r *Router) newSearch(key keyspace.Key, options SearchOptions, getTimeout func() time.Duration, onDone func(*Route, error)) *search {
+func (r *Router) newSearch(key keyspace.Key, options SearchOptions, timeout time.Duration, onDone func(*Route, error)) *search {
 	s := &search{router: r, options: options, key: key, onDone: onDone}
-	startedAt := r.env.Now()
-	s.hedger = fanout.NewHedger(r.env, r.transport, s.advance)
-	s.cancelTimeout = overload.StartExtensibleTimer(r.env, func() time.Duration { return startedAt + getTimeout() - r.env.Now() }, s.finish)
+	s.hedger, s.cancelTimeout = fanout.NewHedger(r.env, r.transport, s.advance), r.env.After(timeout, s.finish)
 	return s
 }
 
@@ -225,7 +223,7 @@ func (s *search) awaitReply(timeout time.Duration) *fanout.Request {
 }
 
 func (s *search) estimatePathTimeout() time.Duration {
-	return pathTimeout + 3*s.router.estimateQueueDelay()
+	return pathTimeout + 3*s.router.transport.GetQueueDelay()
 }
 
 // advance takes the next steps after a reply or a timeout.
@@ -285,7 +283,7 @@ func (s *search) fetchFromNextSource() {
 
 // estimateFetchTimeout is bounded, because a source can inflate its own round-trip time.
 func (s *search) estimateFetchTimeout(source identity.ID) time.Duration {
-	return min(s.router.ranker.EstimateTimeout(source)+rpc.TimeoutMargin+s.router.estimateMachineDelay(), s.estimatePathTimeout())
+	return min(s.router.ranker.EstimateTimeout(source)+rpc.TimeoutMargin, s.estimatePathTimeout())
 }
 
 // fetchRoute asks source for the route. A newer route to the key ends the search.
