@@ -184,6 +184,7 @@ func (s *search) requestReferral(to hop) {
 		case s.options.onRow != nil && row.Prefix.Contains(s.key):
 			s.stop()
 			s.options.onRow(row.Entries)
+			r.shareRow(to.Contact, row)
 		case s.state == searchRunning:
 			s.followReferral(to, row)
 		}

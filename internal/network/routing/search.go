@@ -183,9 +183,7 @@ func (s *search) start() {
 // stop ends the search without a result.
 func (s *search) stop() {
 	r, isSelf := s.router, func(other *search) bool { return other == s }
-	if s.state == searchRunning && s.options.onRow != nil {
-		r.entrySearchCount--
-	}
+	r.entrySearches = slices.DeleteFunc(r.entrySearches, isSelf)
 	s.state = searchDone
 	s.cancelTimeout.Stop()
 	s.hedger.Stop()
@@ -293,8 +291,8 @@ func (s *search) fetchRoute(source ring.Contact) {
 	s.fetch, s.queried[source.ID], s.fetched[source.ID] = fetch, true, true
 	s.outstandingCount++
 	recordOutcome := s.router.chargeRequest(source)
-	options := s.router.buildFetchOptions()
-	options.SharesDatagram = len(s.router.running) > maxPaddedSearches
+	// With cached routes there are other peers to ask, which is better than retransmission.
+	options := rpc.CallOptions{Timeout: routeTimeout, Once: len(s.router.table.routes) > 0, SharesDatagram: len(s.router.running) > maxPaddedSearches}
 	s.router.requestRoute(source, s.key, nil, options, func(found *Route, err error) {
 		recordOutcome(!errors.Is(err, rpc.ErrTimeout))
 		isUnchanged := s.baseline != nil && (found == s.baseline || errors.Is(err, errNoBetterRoute))
