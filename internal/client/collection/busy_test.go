@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
@@ -71,4 +74,35 @@ func TestWriteReplacesBusyForwardersWithinItsFirstRound(t *testing.T) {
 	for _, counts := range refusalCounts {
 		require.Equal(t, 1, slices.Max(counts[:]))
 	}
+}
+
+func TestNewConfigurationEndsThePauseOfTheReadWindow(t *testing.T) {
+	const readCount = 5
+	c := static.New(t)
+	members := c.AddMembers(8)
+	previous, current := members[:4], members[4:]
+	proof := c.StartGroup("*", 1, previous)
+	bootstrap := c.AddReader(proof)
+	c.Parameters.Bootstrap = []ring.Contact{{ID: bootstrap.Endpoint.Self(), Address: bootstrap.Address()}}
+	reader, doneCount := c.AddReader(proof), 0
+	// The range has no quorum, and the pongs of its members show a wait for the processor.
+	reader.SetReceiveDelay(100 * time.Millisecond)
+	for _, p := range previous {
+		p.SetReceiveDelay(100 * time.Millisecond)
+		p.Intercept = func(*rpc.Request) bool { return true }
+	}
+	for index := range byte(readCount) {
+		reader.Client.Get(keyspace.Key{index}, lookup.GetOptions{Timeout: time.Minute}, func(result lookup.GetResult) {
+			require.NoError(t, result.Err)
+			doneCount++
+		})
+	}
+	c.RunFor(30 * time.Second)
+	require.Zero(t, doneCount)
+	reader.Router.Add(c.StartGroup("*", 2, current))
+	for doneCount == 0 {
+		c.RunFor(100 * time.Millisecond)
+	}
+	c.RunFor(time.Second)
+	require.Equal(t, readCount, doneCount)
 }

@@ -129,6 +129,7 @@ func (c *Call) setTarget(next *Tally) {
 	if c.IsDone() || next.wasTarget {
 		return
 	}
+	c.collector.windows.NoteRoute(c.Key)
 	next.wasTarget, c.locator.targetFetchCount = true, 0
 	switch {
 	case !c.policy.isBroadcast && c.collector.hasFailedRecently(next.Route):

@@ -46,8 +46,20 @@ func (s *Set) openRange(route *routing.Route) *rangeWindows {
 		windows = &rangeWindows{reads: newSemaphore(s.env, MaxRangeReads), writes: newSemaphore(s.env, maxRangeWrites), env: s.env, transport: s.transport}
 		s.ranges.Add(route.Config.Prefix, windows)
 	}
+	if windows.route != nil && route.Config.Supersedes(windows.route.Config.Ref) {
+		// The failed rounds were those of other members, and may have come from the outage that this configuration ends.
+		windows.reads.endPause()
+		windows.writes.endPause()
+	}
 	windows.route = route
 	return windows
+}
+
+// NoteRoute ends the pauses in the range of the newest route of key, if its configuration has changed since they began.
+func (s *Set) NoteRoute(key keyspace.Key) {
+	if route := s.router.FindRoute(key); route != nil {
+		s.openRange(route)
+	}
 }
 
 // CountRunning returns the number of reads that hold a permit for the range of route.

@@ -137,6 +137,11 @@ func (s *semaphore) shortenPause() {
 	s.scheduleGrants()
 }
 
+func (s *semaphore) endPause() {
+	s.pause = 0
+	s.shortenPause()
+}
+
 func (s *semaphore) scheduleGrants() {
 	if !s.isScheduled && s.countClaims() > 0 {
 		s.isScheduled = true
