@@ -1,6 +1,7 @@
 package collection_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
 
@@ -67,5 +70,43 @@ func TestBacklogOfALoginDelaysTheReplacementOfADeadEntryOnce(t *testing.T) {
 	c.RunFor(backlog)
 	require.Less(t, *doneCount, len(proofs))
 	c.RunFor(3 * backlog)
+	require.Equal(t, len(proofs), *doneCount)
+}
+
+func TestReadsOfALoginInOneGroupShareTheirDelegation(t *testing.T) {
+	const keysPerGroup = 3
+	c := static.New(t)
+	c.Parameters.GenesisDepth = 6
+	proofs, _ := c.StartRing(6)
+	reader, doneCount := addLoginReader(c, proofs), 0
+	for index := range byte(keysPerGroup) {
+		for _, proof := range proofs {
+			key := proof.Config().Prefix.FirstKey()
+			key[len(key)-1] = index
+			reader.Client.Get(key, lookup.GetOptions{}, func(result lookup.GetResult) {
+				require.NoError(t, result.Err)
+				doneCount++
+			})
+		}
+	}
+	c.RunFor(2 * time.Second)
+	require.Equal(t, keysPerGroup*len(proofs), doneCount)
+	require.LessOrEqual(t, reader.Endpoint.Stats().Sent["shared_read"].Messages, uint64(2*len(proofs)))
+}
+
+func TestOnlyEntryOfALoginCannotPostponeItsHedge(t *testing.T) {
+	c := static.New(t)
+	proofs, groups := c.StartRing(7)
+	config := proofs[len(proofs)-1].Config()
+	first := routing.BuildRow(proofs[len(proofs)-1], nil).Entries[0]
+	groups[len(groups)-1][config.FindSlot(first.ID)].Intercept = func(request *rpc.Request) bool {
+		_, isRead := request.Message.(*message.SharedRead)
+		if isRead {
+			request.Reply(&message.ReadAck{IsMember: true, Ref: config.Ref, ResultMillis: math.MaxUint16})
+		}
+		return isRead
+	}
+	doneCount := startLogin(t, addLoginReader(c, proofs), proofs)
+	c.RunFor(message.MaxResultTime)
 	require.Equal(t, len(proofs), *doneCount)
 }

@@ -38,6 +38,8 @@ type delegate struct {
 	used     []identity.ID
 	// responsive is the latest entry that has added useful votes in a retry.
 	responsive identity.ID
+	// confirmedRef is the latest configuration in which two entries have accepted a delegation, or nil.
+	confirmedRef *ring.Ref
 	// records holds what has arrived before the route, whose era decides whether it is valid.
 	records []earlyRecord
 	// cancelSearch is set once the search for the route has begun.

@@ -175,7 +175,9 @@ func (c *Call) isRouteSuspect() bool {
 		// An overload explains the lack of votes, and searches would add to it.
 		return false
 	case age < routing.SearchInterval:
-		return voteCount < min(2, c.target.Config().Quorum())
+		// The votes of a delegation come only with its result.
+		confirmed := c.delegate.confirmedRef
+		return voteCount < min(2, c.target.Config().Quorum()) && (confirmed == nil || *confirmed != c.target.Config().Ref)
 	}
 	return voteCount <= c.target.Config().FaultLimit() || c.round > 2 && !env.IsRecent(c.locator.searchedAt, c.collector.env.Now(), stalledSearchInterval)
 }

@@ -5,6 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
@@ -33,4 +37,44 @@ func TestRetryFetchesVersionWrittenAfterFirstRound(t *testing.T) {
 			c.RequireRecord(reader, newer)
 		})
 	}
+}
+
+func TestForgedResultsOfTwoEntriesEndTheAttempt(t *testing.T) {
+	const claimedMillis = 1000
+	c, members, proof, saved := static.StartHomeGroup(t)
+	reader := c.AddReader(proof)
+	static.ForgeTags(members)
+	withholding := reader.Router.ListEntries(saved.Key())[2].ID
+	for _, p := range members {
+		p.Intercept = func(request *rpc.Request) bool {
+			if _, isRead := request.Message.(*message.SharedRead); isRead {
+				sendReply := request.Reply
+				request.Reply = func(reply message.Message) {
+					if ack, isAck := reply.(*message.ReadAck); isAck {
+						ack.ResultMillis = claimedMillis
+					} else if p.Endpoint.Self() == withholding {
+						return
+					}
+					sendReply(reply)
+				}
+			}
+			return false
+		}
+		p.After(100*time.Millisecond, func() { p.Intercept, p.InterceptRound = nil, nil })
+	}
+	require.Less(t, c.MeasureLatency(reader, saved), claimedMillis*time.Millisecond)
+}
+
+func TestRetryInAConfirmedRouteStartsNoSearch(t *testing.T) {
+	c, members, proof, saved := static.StartHomeGroup(t)
+	bootstrap := c.AddReader(proof)
+	c.Parameters.Bootstrap = []ring.Contact{{ID: bootstrap.Endpoint.Self(), Address: bootstrap.Address()}}
+	reader := c.AddReader()
+	reader.Router.Add(proof)
+	for _, p := range members {
+		static.WithholdBatches(p)
+		p.After(900*time.Millisecond, func() { p.Intercept = nil })
+	}
+	require.Greater(t, c.MeasureLatency(reader, saved), time.Second)
+	require.Zero(t, static.CountSent([]*static.Peer{reader}, "referral_request"))
 }
