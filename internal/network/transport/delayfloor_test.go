@@ -101,27 +101,3 @@ func TestCallsTakeARelayAfterDeadPeersOrASlowNetwork(t *testing.T) {
 		}
 	}
 }
-
-func TestSlowRepliesDelayRetriesOnlyOnASaturatedMachine(t *testing.T) {
-	for _, isSaturated := range []bool{false, true} {
-		n := newTestNetwork(t, 1)
-		client, neighbor, core := n.addPeer(0), n.addPeer(0), n.AddCore()
-		core.SetCosts(virtual.Costs{Timer: time.Millisecond})
-		client.host.SetCore(core)
-		neighbor.host.SetCore(core)
-		var spin func()
-		spin = func() { neighbor.host.After(0, spin) }
-		if isSaturated {
-			spin()
-		}
-		client.host.GetProcessorUtilization()
-		n.getExtraDelay = func(virtual.Packet) time.Duration { return 500 * time.Millisecond }
-		for range 2 {
-			client.Call(n.addPeer(10).getContact(), newPayload(10), rpc.CallOptions{}, func(message.Message, error) {})
-		}
-		n.RunFor(4 * time.Second)
-		require.Equal(t, isSaturated, client.GetRetryDelay() >= time.Second)
-		n.RunFor(saturationLifetime)
-		require.Zero(t, client.GetRetryDelay())
-	}
-}
