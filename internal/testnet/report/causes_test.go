@@ -37,7 +37,7 @@ func TestCausesArePerPeerSecondOfEachMinute(t *testing.T) {
 // A new type of the read path would otherwise count as membership, and look like a saving.
 func TestCausesFollowTheRegisteredMessageTypes(t *testing.T) {
 	otherTypes := []string{
-		"busy", "network_revision", "key_filter", "key_filter_request", "load", "load_reply",
+		"busy", "network_revision", "erasure_hold_request", "erasure_hold_reply", "key_filter", "key_filter_request", "load", "load_reply",
 		"subscribe", "subscribe_reply", "write_stored", "notification", "notification_ack",
 	}
 	typeNames := []string{"relay", "tunnel", "validation"}
