@@ -49,6 +49,8 @@ type Pruner struct {
 	// networkTime is the latest measurement, or zero. It was made at measuredAt, and at localTime by the wall clock.
 	networkTime, localTime time.Time
 	measuredAt             time.Duration
+	// advance shortens the interval after the first measurement, so that peers which start together measure at different times.
+	advance time.Duration
 	// holds has the measurements that were the latest during the past intervalsPerHold, and the holds of the group.
 	holds []hold
 	// groupHold is the hold that the group had at the latest measurement.
@@ -126,7 +128,7 @@ func (p *Pruner) getMinStep() time.Duration { return p.options.Interval / 4 }
 
 func (p *Pruner) measureIfDue(key keyspace.Key) {
 	e := p.options.Env
-	if p.isMeasuring || env.IsRecent(p.measuredAt, e.Now(), p.options.Interval) && !p.hasClockStepped() {
+	if p.isMeasuring || env.IsRecent(p.measuredAt, e.Now(), p.options.Interval-p.advance) && !p.hasClockStepped() {
 		return
 	}
 	p.isMeasuring = true
@@ -144,6 +146,10 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 			p.holds, p.groupHold = p.listHolds(), groupHold
 			if e.Now() < groupHold.expiresAt {
 				p.holds = append(p.holds, groupHold)
+			}
+			p.advance = 0
+			if p.measuredAt == 0 {
+				p.advance = p.options.Interval / ticksPerInterval * time.Duration(p.options.ID[0]%ticksPerInterval)
 			}
 			p.networkTime, p.localTime, p.measuredAt, p.failedAt = networkTime, localTime, measuredAt, 0
 			p.forgetBlobs()

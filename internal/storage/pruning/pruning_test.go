@@ -2,6 +2,9 @@ package pruning_test
 
 import (
 	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
@@ -32,6 +36,32 @@ func startPruner(t *testing.T, host *virtual.Host, interval time.Duration) *stor
 		},
 	})
 	return s
+}
+
+// Each measurement is a quorum read, and most take a second round to the remaining members.
+func TestPeersThatStartTogetherMeasureAtDifferentTimes(t *testing.T) {
+	const peerCount, interval, window = 64, 16 * time.Minute, 2 * time.Minute
+	network, countsByWindow := virtual.New(1), map[time.Duration]int{}
+	for index := range peerCount {
+		host := network.AddHost(fmt.Sprint("member", index), virtual.MakeAddress(1+index))
+		s, err := store.Open(store.NewMemoryDisk(host))
+		require.NoError(t, err)
+		var measuredAt time.Duration
+		pruning.New(pruning.Options{
+			Env: host, Store: s, Interval: interval, ID: identity.ID{byte(index)},
+			ListPrefixes: func() []keyspace.Prefix { return []keyspace.Prefix{{}} },
+			GetNetworkTime: func(_ keyspace.Key, _ time.Duration, onDone func(time.Time, error)) env.Cancel {
+				if measuredAt != 0 {
+					require.Less(t, network.Now()-measuredAt, interval+2*window)
+					countsByWindow[network.Now()/window]++
+				}
+				measuredAt = network.Now()
+				return host.After(0, func() { onDone(host.WallTime(), nil) })
+			},
+		})
+	}
+	network.RunFor(3 * interval)
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(countsByWindow))), peerCount/4)
 }
 
 // This is a fiftieth of the messages of a production range. journal/expired-blobs.md has the result for all of them.
