@@ -38,6 +38,9 @@ In a network with under 128 addresses, the supervisor challenges up to 24 peers 
 **Limits.** Up to 15 slots stay vacant, so the third case now keeps 49 members, not 64. A group needs three addresses to keep its quorum, because two would each exceed the fault limit.
 A supervisor that takes over, or starts from a backup, does not know the addresses of hidden members. A sequence of partitions, each with a majority of the last group, looks like a migration, and several addresses together can then pass the fault limit.
 
+**Rerun** on real processes. The first case stayed readable in both runs, the first of them through a recovery. In one run with 64 slots, 61 addresses left beside three servers, and the sampled number of running members stayed at 46 or more.
+The address of N24 held at most 1 slot in 29 lists.
+
 **Tests.** `TestServersReplaceManyDepartedAddresses`, `TestOneAddressRestoresTheQuorumOfAMajorityWithinTheFaultLimit` and `TestAddressThatHidesItsMembersGainsNoSlotsFromRestartsOfTheSupervisor` fail without the fix.
 `admission/quota_test.go` has the attacks above, and the former expected failure of the second case. All 46 results of the placement model are unchanged.
 Still open: `TestKnownBugSlotsStayVacantBesideTheIdlePeersOfOneAddress` and `TestKnownBugAddressThatHidesItsMembersGainsSlotsFromARestoredSupervisor`.
