@@ -6,6 +6,7 @@ import (
 
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 )
@@ -34,11 +35,17 @@ type rangeWindows struct {
 	route         *routing.Route
 	// saturatedAt is when the latest pong arrived, or zero if that showed no saturation.
 	probedAt, saturatedAt time.Duration
+	// unanswered holds the slots of route whose latest ping has had no pong.
+	unanswered ring.Slots
 }
 
-// probe pings a random monitor, unless it has just done so, and goes on while a window pauses.
+// probe pings a random monitor, unless it has just done so, and goes on while a window pauses. It skips those that have not
+// answered, since each ping to a dead one prolongs the pause, but never more than half, since the rest could be faulty.
 func (w *rangeWindows) probe() {
-	monitors := slices.Collect(w.route.Monitors.All())
+	if 2*(w.unanswered&w.route.Monitors).Count() > w.route.Monitors.Count() {
+		w.unanswered = 0
+	}
+	monitors := slices.Collect((w.route.Monitors &^ w.unanswered).All())
 	if len(monitors) == 0 || !env.TryStartInterval(w.env, &w.probedAt, saturationProbeInterval) {
 		return
 	}
@@ -47,10 +54,15 @@ func (w *rangeWindows) probe() {
 			w.probe()
 		}
 	})
-	monitor := w.route.Config.Contact(monitors[w.env.Random().IntN(len(monitors))])
-	rpc.Call(w.transport, monitor, &message.Ping{}, rpc.CallOptions{Timeout: saturationLifetime, Once: true}, func(pong *message.Pong, err error) {
+	slot := monitors[w.env.Random().IntN(len(monitors))]
+	w.unanswered = w.unanswered.With(slot)
+	options := rpc.CallOptions{Timeout: saturationLifetime, Once: true}
+	rpc.Call(w.transport, w.route.Config.Contact(slot), &message.Ping{}, options, func(pong *message.Pong, err error) {
+		if err != nil {
+			return
+		}
+		w.unanswered = w.unanswered.Without(slot)
 		switch {
-		case err != nil:
 		case time.Duration(pong.DelayMillis)*time.Millisecond > minSaturatedWait:
 			w.saturatedAt = w.env.Now()
 		case pong.UtilizationPercent < maxIdlePercent:

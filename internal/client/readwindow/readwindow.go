@@ -50,6 +50,7 @@ func (s *Set) openRange(route *routing.Route) *rangeWindows {
 		// The failed rounds were those of other members, and may have come from the outage that this configuration ends.
 		windows.reads.endPause()
 		windows.writes.endPause()
+		windows.unanswered = 0
 	}
 	windows.route = route
 	return windows

@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/client/readwindow"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/message"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 )
@@ -59,4 +63,36 @@ func TestCongestionOfOneRangeLeavesTheWindowOfTheOthers(t *testing.T) {
 	require.Equal(t, readwindow.MaxRangeReads, windows.GetCapacity(healthyKey, time.Minute))
 	runRound(keyspace.Key{0x40}, false)
 	require.Equal(t, 1, windows.GetCapacity(healthyKey, time.Minute))
+}
+
+type pingCountingTransport struct {
+	rpc.Transport
+	counts map[identity.ID]int
+}
+
+func (pingCountingTransport) GetLoadDelay() time.Duration { return time.Second }
+
+func (p pingCountingTransport) Call(to ring.Contact, m message.Message, options rpc.CallOptions, onReply func(message.Message, error)) env.Cancel {
+	p.counts[to.ID]++
+	return p.Transport.Call(to, m, options, onReply)
+}
+
+func TestPausingWindowPingsADeadMonitorOnce(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(16)
+	reader, dead := c.AddReader(c.StartGroup("*", 1, members)), members[:5]
+	static.KillPeers(dead)
+	transport := pingCountingTransport{reader.Endpoint, map[identity.ID]int{}}
+	windows := readwindow.NewSet(reader.Host, transport, reader.Router)
+	for range 100 {
+		var permits readwindow.Permits
+		windows.Acquire(&permits, keyspace.Key{}, time.Hour, func() {})
+		c.RunFor(3 * time.Second)
+		permits.ReportCongestion()
+		permits.Release(false)
+	}
+	require.Greater(t, len(transport.counts), len(members)/2)
+	for _, p := range dead {
+		require.LessOrEqual(t, transport.counts[p.Endpoint.Self()], 1)
+	}
 }
