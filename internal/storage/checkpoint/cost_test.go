@@ -117,3 +117,65 @@ func TestOverloadedOrCopyingMemberLeavesTheProposalToTheNext(t *testing.T) {
 		})
 	}
 }
+
+func TestDownloadsAskASourceOfAFalseIndexOnlyOnce(t *testing.T) {
+	f, records := newFixture(t, 1, 10), syncgroup.SignRecords(t, 20, 1, 0)
+	member, colluder := f.members[8], f.members[0]
+	f.freezeMembers([]*syncgroup.Peer{member})
+	falseIndex, downloadCount := f.AddPeer(records...).Store.Snapshot(), 0
+	colluder.OnRequest = func(request *rpc.Request) {
+		if m, isSummary := request.Message.(*message.SummaryRequest); isSummary && m.SymbolEnd > 0 {
+			downloadCount++
+		}
+	}
+	for rank, proposer := range f.members[1:3] {
+		f.RunFor(2 * time.Second)
+		syncgroup.PutRecords([]*syncgroup.Peer{proposer}, records[:1+rank]...)
+		colluder.Publish(f.nameRoot(proposer.Store.Snapshot()), falseIndex, nil)
+		require.True(t, f.requestSignature(proposer, member, proposer.Store.Snapshot()))
+	}
+	require.Equal(t, 1, downloadCount)
+}
+
+func TestProposersKeepTheirDistanceAfterAFalseProposal(t *testing.T) {
+	f := newFixture(t, 1, groupSize)
+	f.distributeRecords(syncgroup.SignRecords(t, 200, 1, 1000))
+	colluder := f.members[0]
+	colluder.IsSilent = true
+	colluder.Env.After(1400*time.Millisecond, func() {
+		for _, p := range f.members[1:] {
+			colluder.Transport.Send(p.Contact, &message.CheckpointProposal{CheckpointRoot: f.nameRoot(colluder.Store.Snapshot()), HintCount: 150})
+		}
+	})
+	mergeStarts := map[identity.ID]time.Duration{}
+	f.members[10].OnRequest = func(request *rpc.Request) {
+		if m, isSummary := request.Message.(*message.SummaryRequest); isSummary && m.Root == nil && mergeStarts[request.From] == 0 {
+			mergeStarts[request.From] = f.Now()
+		}
+	}
+	f.runHandoff(f.members[1:])
+	require.NotZero(t, mergeStarts[f.members[1].Contact.ID])
+	if second, hasStarted := mergeStarts[f.members[2].Contact.ID]; hasStarted {
+		require.Greater(t, second-mergeStarts[f.members[1].Contact.ID], proposerInterval-stepDelay)
+	}
+}
+
+func TestTakeoverYieldsToLookupsUnlessItIsUrgent(t *testing.T) {
+	for replacedCount, expected := range map[int]bool{2: true, 3: false} {
+		f := newFixture(t, 1, 16)
+		f.successor = syncgroup.BuildConfig(append(f.members[:16-replacedCount:16-replacedCount], f.AddPeers(replacedCount)...)...)
+		f.distributeRecords(syncgroup.SignRecords(t, 100, 1, 10))
+		f.freezeMembers(f.members)
+		f.RunFor(5 * time.Second)
+		flags := map[bool]bool{}
+		for _, p := range f.members {
+			p.OnRequest = func(request *rpc.Request) {
+				if m, isFetch := request.Message.(*message.RecordBatchRequest); isFetch && request.From == f.members[10].Contact.ID {
+					flags[m.IsBackground] = true
+				}
+			}
+		}
+		f.WaitUntil(f.startTakeovers(f.members[:11]...))
+		require.Equal(t, map[bool]bool{expected: true}, flags)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	maxRunningAttempts = 8
 	// maxAttemptCount attempts take one to two minutes.
 	maxAttemptCount = 3 * maxRunningAttempts
+	// maxSkipCount is small, because honest sources of a large difference also exceed the limit.
+	maxSkipCount = 3
 )
 
 // indexHandler receives the index of a root, its hints, and the peer that they came from.
@@ -69,6 +71,15 @@ func (d *download) computeWait() (wait time.Duration) {
 	return wait
 }
 
+// selectSource passes over up to maxSkipCount false sources, each of which would cost another list.
+func (d *download) selectSource() ring.Contact {
+	source := d.chooseSource(d.attemptCount)
+	for skipCount := 1; skipCount <= maxSkipCount && d.handoff.falseSources[source.ID]; skipCount++ {
+		source = d.chooseSource(d.attemptCount + skipCount)
+	}
+	return source
+}
+
 func (d *download) startAttempt() {
 	h := d.handoff
 	if wait := d.computeWait(); wait > 0 {
@@ -86,7 +97,7 @@ func (d *download) startAttempt() {
 	}
 	a, backoffCount := &attempt{}, d.attemptCount/maxRunningAttempts
 	comparison := statesync.Comparison{
-		Source: d.chooseSource(d.attemptCount), Scope: h.scope, Prefix: h.predecessor.Prefix, Base: h.sync.Store.Snapshot(),
+		Source: d.selectSource(), Scope: h.scope, Prefix: h.predecessor.Prefix, Base: h.sync.Store.Snapshot(),
 		Root: &d.digest, UsesSketch: true, IsOpenEnded: true, FailureCount: backoffCount,
 		OnFirstReply: func() { a.repliedAt = h.env.Now() },
 	}
@@ -110,6 +121,9 @@ func (d *download) startAttempt() {
 			d.stop()
 			d.onFailure()
 			return
+		}
+		if errors.Is(err, statesync.ErrInvalidReply) || errors.Is(err, statesync.ErrWorkLimit) {
+			h.falseSources[comparison.Source.ID] = true
 		}
 		d.running = slices.DeleteFunc(d.running, func(other *attempt) bool { return other == a })
 		d.cancelTimer()

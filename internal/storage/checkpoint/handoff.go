@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/overload"
@@ -40,6 +41,8 @@ type handoff struct {
 	stored *root
 	// signedProposal is the index of the latest proposal that the peer has signed, or nil. Other roots differ little from it.
 	signedProposal *store.Index
+	// falseSources have listed other entries than those of a root, or too many.
+	falseSources map[identity.ID]bool
 	// fallbackAt is when the latest proposal or checkpoint should have succeeded. No merge, poll or pruning starts before.
 	fallbackAt time.Duration
 	// Either role is nil unless it is running.
@@ -61,7 +64,7 @@ func newHandoff(options Options, predecessor, successor *ring.Config) *handoff {
 	return &handoff{
 		options: options, env: options.Sync.Env, transport: options.Sync.Transport, sync: options.Sync,
 		scope: BuildScope(predecessor, successor), predecessor: predecessor, successor: successor,
-		predecessorHash: predecessor.Hash(), successorHash: successor.DecisionHash(),
+		predecessorHash: predecessor.Hash(), successorHash: successor.DecisionHash(), falseSources: map[identity.ID]bool{},
 	}
 }
 

@@ -86,6 +86,10 @@ func (p *proposer) startMerge() {
 	}
 	// A merge that has not ended starts again too, with a higher limit and with sources that have pruned.
 	p.stop()
+	if remaining := p.signer.mergeDueAt - h.env.Now(); remaining > 0 && !h.isUrgent() {
+		p.cancels = append(p.cancels, h.startFallbackTimer(remaining, 0, p.startMerge))
+		return
+	}
 	if delay := p.computeYieldDelay(); delay > 0 {
 		p.hasYielded = true
 		p.scheduleMerge(delay)

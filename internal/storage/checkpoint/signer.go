@@ -42,6 +42,8 @@ type signer struct {
 	mayDiscard  func(keyspace.Key) bool
 	// proposals holds the latest proposal of each slot.
 	proposals []proposal
+	// mergeDueAt keeps the distance between the proposers that a proposal has postponed, which would otherwise start together.
+	mergeDueAt time.Duration
 	// awaited are the members whose proposals have postponed the fallbacks.
 	awaited                          ring.Slots
 	cancelOwnRoot, cancelPublication env.Cancel
@@ -178,6 +180,9 @@ func (g *signer) handleProposal(proposer int, m *message.CheckpointProposal, rep
 		if !g.awaited.Has(proposer) && g.awaited.Count() < maxAwaitedProposers {
 			g.awaited = g.awaited.With(proposer)
 			h.postponeFallbacks(min(stepDelay+5*hintDuration/2, callTimeout))
+			if distance := slices.Index(g.ranking, g.slot) - rank; distance > 1 && !h.isUrgent() {
+				g.mergeDueAt = h.fallbackAt + time.Duration(distance-1)*proposerInterval
+			}
 		}
 		*latest = proposal{root: m.Root, receivedAt: h.env.Now(), hintDuration: hintDuration}
 		latest.onIndex = func(index store.Index, hints []statesync.Entry, source ring.Contact) {

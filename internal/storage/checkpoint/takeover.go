@@ -18,6 +18,9 @@ import (
 // durationPerRecord is the time that each missing record adds to a takeover, while all members fetch.
 const durationPerRecord = 40 * time.Millisecond
 
+// maxBackgroundDuration limits the time for which a fetch yields to lookups.
+const maxBackgroundDuration = 2 * callTimeout
+
 // A fetch advances if it stores one in progressDivisor of its missing records in each progressInterval. A colluder can
 // feign that, so it counts for at most maxFetchDuration.
 const (
@@ -127,7 +130,12 @@ func (t *takeover) fetchRecords(r *root) {
 		h.postponeFallbacks(min(2*stepDelay+time.Duration(len(missing))*durationPerRecord, 2*callTimeout))
 		t.watchProgress(missing, h.env.Now()+maxFetchDuration)
 	}
-	t.cancels = append(t.cancels, h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), func() {
+	// The suppliers are mostly monitors, which lead the reads. A single batch for each member delays none.
+	startedAt := h.env.Now()
+	isBackground := func() bool {
+		return len(missing) > message.MaxKeyCount && !h.isUrgent() && h.env.Now()-startedAt < maxBackgroundDuration
+	}
+	t.cancels = append(t.cancels, h.sync.FetchAll(missing, t.pickers[0], h.predecessor.FindSlot(r.source.ID), isBackground, func() {
 		h.log("checkpoint stored", "record_count", len(missing))
 		for h.stored = r; len(t.subscribers) > 0; {
 			(*t.subscribers[0])()

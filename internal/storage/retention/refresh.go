@@ -51,7 +51,7 @@ func (r *refresher) refreshIfDue(released releasedRange, config *ring.Config) {
 			_, isStored := r.sync.Store.Lookup(entry.Key)
 			return !isStored
 		})
-		r.cancels = append(r.cancels, r.sync.FetchAll(replaced, picker, slot, func() {
+		r.cancels = append(r.cancels, r.sync.FetchAll(replaced, picker, slot, nil, func() {
 			if err == nil {
 				r.refreshedAt[released.prefix] = r.sync.Env.Now()
 			}

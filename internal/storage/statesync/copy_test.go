@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
@@ -147,4 +148,27 @@ func TestCopySparesASlowUplink(t *testing.T) {
 	runCopy(g, learner, sources)
 	learner.RequireHolds(records...)
 	require.Less(t, sources[0].SuppliedCount, len(records)/len(sources)/4)
+}
+
+// gatewayTransport knows one member only by the alias of a gateway's circuit.
+type gatewayTransport struct {
+	rpc.Transport
+	member identity.ID
+}
+
+func (t gatewayTransport) GetLink(id identity.ID) rpc.Link {
+	if id == t.member {
+		return rpc.Link{Address: netip.MustParseAddrPort("[100::1]:1")}
+	}
+	return t.Transport.GetLink(id)
+}
+
+func TestPickerAvoidsAMemberBehindAGateway(t *testing.T) {
+	g := syncgroup.New(t, 1)
+	config, local := syncgroup.BuildConfig(g.AddPeers(10)...), g.AddPeer()
+	config.Members[0].Address = netip.AddrPort{}
+	local.Transport = gatewayTransport{local.Transport, config.Members[0].ID}
+	for picker, index := local.NewPicker(config), 0; index < 100; index++ {
+		require.NotZero(t, picker.PickSlot(0))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
+	"pollen.example/pollen/internal/format/packet"
 	"pollen.example/pollen/internal/format/ring"
 )
 
@@ -143,5 +144,7 @@ func (p *Picker) addBatchDuration(slot int, duration time.Duration) {
 
 func (p *Picker) hasDirectPath(slot int) bool {
 	member := p.Config.Members[slot]
-	return member.Address.IsValid() || p.service.Transport.GetLink(member.ID).Address.IsValid()
+	address := p.service.Transport.GetLink(member.ID).Address
+	// A gateway forwards each datagram, like a relay.
+	return member.Address.IsValid() || address.IsValid() && !packet.IsAlias(address)
 }
