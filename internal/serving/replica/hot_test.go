@@ -93,6 +93,19 @@ func TestEntryShedsAPopularKeyWithoutCongestion(t *testing.T) {
 	}
 }
 
+func TestOnlyACrowdSendsSharedReadsToTheLastTier(t *testing.T) {
+	// The first count stands for the reads of a popular key that wait while the entry gets no processor time.
+	for readCount, expected := range map[int]message.Tier{80: message.TierInnerLeaf, 115: message.TierLeaf} {
+		f, _ := newHotFixture(t)
+		read, tier := new(message.SharedRead), message.TierRoot
+		read.Keys = []keyspace.Key{{}}
+		for range readCount {
+			f.voter.ShedSharedRead(&rpc.Request{Reply: func(reply message.Message) { tier = reply.(*message.KeyHot).Tier }}, read)
+		}
+		require.Equal(t, expected, tier, "%d reads at once", readCount)
+	}
+}
+
 func TestClockQueryIsNotShedWithAHotKey(t *testing.T) {
 	f, _ := newHotFixture(t)
 	for range 1000 {

@@ -28,6 +28,8 @@ var (
 	hotUploadRate = ratelimit.ByteRate{PerSecond: 60_000}
 	// hintRate limits the KeyHot replies to about 45 kB/s. Other shed reads get no reply.
 	hintRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 100}
+	// crowdRate replaces tierRates for shared reads. Its burst covers those that arrive while the process waits for a busy processor.
+	crowdRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 96}
 	// tierRates holds the shed reads above which hints name each tier, because the one before it is
 	// full. The short burst of the last tier keeps the onset of a crowd away from the others.
 	tierRates = [...]ratelimit.Rate{
@@ -43,6 +45,7 @@ type readMeter struct {
 	sharedKeys    *lru.Cache[keyspace.Key, popularity]
 	upload, hints ratelimit.Bucket
 	tiers         [len(tierRates)]ratelimit.RateDetector
+	crowd         ratelimit.RateDetector
 	// buildHint is nil until ServeHotKeys has run.
 	buildHint HintFunc
 }
@@ -113,9 +116,9 @@ func (v *Replica) ShedSharedRead(request *rpc.Request, m *message.SharedRead) bo
 		return false
 	}
 	// Each root that is in use costs the members signed votes, so these readers share them through leaves.
-	tier, count := max(meter.chooseTier(now), message.TierInnerLeaf), message.MaxSuggestions
-	if tier == message.TierLeaf {
-		count = 1
+	tier, count := message.TierInnerLeaf, message.MaxSuggestions
+	if meter.crowd.CountEvent(now, crowdRate) {
+		tier, count = message.TierLeaf, 1
 	}
 	if meter.hints.Take(now, hintRate) {
 		request.Reply(meter.buildHint(key, tier, count, usage.readRate))
