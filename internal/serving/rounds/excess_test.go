@@ -97,3 +97,16 @@ func TestLeaderThatStaysOverloadedDoesNotReturn(t *testing.T) {
 		require.Zero(t, g.countRoundQueries(leader))
 	}
 }
+
+func TestFourthOverloadedLeaderStepsDownLater(t *testing.T) {
+	g, _ := startBusyGroup(t)
+	var overloaded []*static.Peer
+	for range 4 {
+		index := slices.IndexFunc(g.members, func(p *static.Peer) bool {
+			return p.Utilization < 1 && static.CountSent([]*static.Peer{p}, "round") > 0
+		})
+		g.members[index].Utilization, overloaded = 1, append(overloaded, g.members[index])
+		g.runReads(4, 5*time.Second)
+	}
+	require.Zero(t, g.countRoundQueries(overloaded...))
+}
