@@ -81,4 +81,4 @@ That is about 3% in all. A function that no change of ours touched differed by 9
 | All system calls of a commit in one blocking section | About 1%, in the code on which durability depends |
 | `recvmmsg` | Most wake-ups find one datagram |
 
-Not done: the planner builds three assignments at each tick of a group with vacancies, which takes 1.2% of a peer and about a tenth of its allocated bytes.
+The planner builds three assignments at each tick, which took 1.2% of a peer and about a tenth of its allocated bytes. It now omits a map of the members, and usually one of the candidates; that was not timed.

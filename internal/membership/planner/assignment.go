@@ -43,7 +43,9 @@ type Assignment struct {
 	// Unfilled holds the vacant slots for which the list has no candidate, and replaced those that got one.
 	Unfilled, replaced ring.Slots
 
-	list     *ring.CandidateList
+	current *ring.Config
+	list    *ring.CandidateList
+	// excluded holds the candidates that are skipped or chosen.
 	excluded map[identity.ID]bool
 	// regularPeers is set by isSpare.
 	regularPeers map[identity.ID]bool
@@ -73,16 +75,13 @@ func assignSlots(current *ring.Config, list *ring.CandidateList, proposal *messa
 
 // fillVacancies is assignSlots without ending a term or changing the size.
 func fillVacancies(current *ring.Config, list *ring.CandidateList, proposal *message.Proposal, replacementLimit int) *Assignment {
-	a := &Assignment{Next: draftSuccessor(current), list: list, excluded: make(map[identity.ID]bool, current.Size()+len(proposal.Skipped))}
+	a := &Assignment{Next: draftSuccessor(current), current: current, list: list, excluded: make(map[identity.ID]bool, len(proposal.Skipped))}
 	for _, move := range proposal.Moves {
 		a.Next.Members[move.Slot] = ring.NewMember(current.Members[move.Slot].ID, move.Endpoint)
 	}
 	if list == nil {
 		a.Unfilled = proposal.Vacant
 		return a
-	}
-	for _, member := range current.Members {
-		a.excluded[member.ID] = true
 	}
 	for _, index := range proposal.Skipped {
 		if int(index) < len(list.Candidates) {
@@ -196,6 +195,9 @@ func (a *Assignment) collectSlotCandidates() map[identity.ID]bool {
 // isSpare reports whether the candidate at index may only fill a vacancy that no other can. If the slots share candidates, they
 // have the whole sample. The other peers of the reserve are then beyond the quota of their address, or from earlier lists.
 func (a *Assignment) isSpare(index int) bool {
+	if index < a.list.ReserveStart() {
+		return false
+	}
 	if a.regularPeers == nil {
 		a.regularPeers = a.collectSlotCandidates()
 	}
@@ -289,7 +291,7 @@ func (a *Assignment) take(index int) (ring.Member, bool) {
 
 func (a *Assignment) takeAny(index int) (ring.Member, bool) {
 	candidate := a.list.Candidates[index]
-	if a.excluded[candidate.ID] {
+	if a.excluded[candidate.ID] || a.current.FindSlot(candidate.ID) >= 0 {
 		return ring.Member{}, false
 	}
 	a.excluded[candidate.ID] = true
