@@ -95,7 +95,7 @@ func TestEntryShedsAPopularKeyWithoutCongestion(t *testing.T) {
 
 func TestOnlyACrowdSendsSharedReadsToTheLastTier(t *testing.T) {
 	// The first count stands for the reads of a popular key that wait while the entry gets no processor time.
-	for readCount, expected := range map[int]message.Tier{80: message.TierInnerLeaf, 115: message.TierLeaf} {
+	for readCount, expected := range map[int]message.Tier{60: message.TierInnerLeaf, 115: message.TierLeaf} {
 		f, _ := newHotFixture(t)
 		read, tier := new(message.SharedRead), message.TierRoot
 		read.Keys = []keyspace.Key{{}}

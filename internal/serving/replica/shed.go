@@ -29,7 +29,7 @@ var (
 	// hintRate limits the KeyHot replies to about 45 kB/s. Other shed reads get no reply.
 	hintRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 100}
 	// crowdRate replaces tierRates for shared reads. Its burst covers those that arrive while the process waits for a busy processor.
-	crowdRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 96}
+	crowdRate = ratelimit.Rate{Interval: time.Second / 200, Burst: 64}
 	// tierRates holds the shed reads above which hints name each tier, because the one before it is
 	// full. The short burst of the last tier keeps the onset of a crowd away from the others.
 	tierRates = [...]ratelimit.Rate{
