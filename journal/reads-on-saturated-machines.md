@@ -38,7 +38,7 @@ One leader needs about 3 rounds a second for 13 reads. A group ran 4.6 to 5.6.
 | One invalid tag among exactly 43 cost each client of the round a retry | A pooled round waits up to 30 ms for a 44th vote |
 | A leader that forged all votes cost a retry of 700 to 1,000 ms (real traces) | An entry verifies its own tag if the result misstates its vote. It then bans the leader for 30 minutes, and takes over all its reads |
 | A client that had the votes before the record asked the other 21 members | It waits for the record |
-| The query for the network time before a write asks the other 20 members, because some clocks are wrong: 0.5 small rounds a second | Not changed here |
+| The pruner's first query for the network time asks the other 20 members, because some clocks are wrong: 0.5 small rounds a second | Not changed here |
 
 | 400 peers, seed 12, rounds a second for each group | Minute 1 | 2 | 3 | 4 |
 |---|--:|--:|--:|--:|
