@@ -39,6 +39,8 @@ Its groups have had under 20 s of load, so they trust forging leaders more often
 
 The last two give colluders nothing new. Two of three entries could already shorten the timeout by their claims, and two votes already postponed the search.
 
+Ten real logins of 40 keys among 150 processes had a p50 / p99 of 626 / 3,410 ms with the first two changes, and 717 / 1,070 ms with all. That is one run each, and changes to rounds landed between them.
+
 ## What failed
 
 | Attempt | Result |
