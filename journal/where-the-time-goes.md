@@ -197,3 +197,5 @@ An attacker who overloads honest peers could then shape the sample, so it needs 
 
 The question for a short run with 13,500 peers on 271 machines, before any change: a model puts the queue of a saturated machine into its network stack, but no real run has measured it, and one machine has no such stack.
 Is the wait there or in the scheduler, which signal of a process shows it, and what do the traces of the slow lookups contain? 271 is the smallest size at which the machines' network behaves as in a large cluster.
+
+The question for a second short run, with 6,750 peers on 136 machines: do the changes that followed stall a handoff or a login on real machines, as the study's throttle did? That must be known before the run at full size.
