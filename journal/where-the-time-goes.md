@@ -199,3 +199,8 @@ The question for a short run with 13,500 peers on 271 machines, before any chang
 Is the wait there or in the scheduler, which signal of a process shows it, and what do the traces of the slow lookups contain? 271 is the smallest size at which the machines' network behaves as in a large cluster.
 
 The question for a second short run, with 6,750 peers on 136 machines: do the changes that followed stall a handoff or a login on real machines, as the study's throttle did? That must be known before the run at full size.
+
+## 50,000 peers
+
+The question for the run with 50,000 peers on 1,000 machines and the unchanged `peak_and_storm.toml`: does the storm now keep the 2 s promise at full size? Both short runs drew fast machines and ended halfway through the storm,
+and their most popular key had a quarter of the load or less. No smaller cluster has 512 groups, or machines that rarely exchange a packet.
