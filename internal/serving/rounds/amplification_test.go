@@ -84,3 +84,20 @@ func TestLateRecordCausesNoFurtherRound(t *testing.T) {
 	g.runReads(warmUpReadCount, 100*time.Millisecond)
 	require.Len(t, challenges, warmUpReadCount)
 }
+
+func TestIdleRoundRepeatsLostQueriesIfNoMemberIsLeft(t *testing.T) {
+	g := startGroup(t)
+	for _, member := range g.members[38:] {
+		hasDropped := false
+		member.Intercept = func(request *rpc.Request) bool {
+			_, isVote := request.Message.(*message.Read)
+			isFirst := isVote && !hasDropped
+			hasDropped = hasDropped || isVote
+			return isFirst
+		}
+	}
+	challenges := g.collectChallenges()
+	g.runReads(1, 0)
+	require.Len(t, challenges, 1)
+	require.Equal(t, 1, g.countLeaders())
+}
