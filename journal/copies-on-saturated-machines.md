@@ -69,6 +69,9 @@ Each commit by itself, on the seeds that we tuned on:
 
 **The throttle alone is no sure gain.** Its bad run had one handoff with twelve merges beside seven vacancies, four reports of a stall, and 35 lookups that timed out. We did not isolate the throttle's part in that.
 
+With the three commits, 3 of the 12 seeds of `TestSaturatedGroupRarelyLosesItsMajorityInASlowerStorm` lost their majority, where it allows 2. Restoring the urgency of handoffs did not help.
+Under a general overload every supplier declined, so a saturated peer now allows no decline. The test then passes, but twelve seeds cannot tell that from chance. The figures above precede that change.
+
 ## Tried in vain, or not built
 
 | Option | Result |

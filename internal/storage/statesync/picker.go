@@ -130,7 +130,8 @@ func (p *Picker) markResponsive(slot int) { p.responsive = p.responsive.With(slo
 // allowsDecline reports whether a request to slot is optional. Once the utilization of slot is known, pickSupplier decides.
 func (p *Picker) allowsDecline(slot int) bool {
 	_, isKnown := p.service.findUtilization(p.Config.Members[slot].ID)
-	return !isKnown && p.declineExcess < maxDeclineExcess
+	// A saturated local processor suggests a general overload, under which every supplier would decline.
+	return !isKnown && p.declineExcess < maxDeclineExcess && 100*p.service.Env.GetProcessorUtilization() < minDecliningPercent
 }
 
 // addBatchDuration spares slot if it is much slower than the others, because its uplink is needed for lookups.
