@@ -12,6 +12,7 @@
 //     the faults, it resets each range that has lost its majority or its orderer. It discards no records of a lost range.
 //   - Every second seed ends with overlapping calls: Gets of one key in one client, changes of an inbox's limits, or changes of an
 //     account with unsaved control records, and reads during its deletion.
+//   - One seed in nine has large values and slow uplinks, unless its groups have the minimum size.
 //   - One seed in twenty ends with a rolling replacement of all honest peers, while no list is due.
 //   - One seed in eight ends with a discard or a rollback of a group whose members return during the command's wait.
 //   - Another seed in eight ends with an export and a restore on new machines. The old members then return in isolation.

@@ -34,6 +34,8 @@ const (
 	bootstrapCount = 3
 	// uploadLimit, in bytes per second, allows for a heartbeat that is five times the default rate.
 	uploadLimit = 1 << 20
+	// slowUploadLimit is too low for a leader to send the largest record to six members by itself.
+	slowUploadLimit = 48_000
 )
 
 // machine is the disk and the address of one peer.
@@ -164,8 +166,12 @@ func (r *run) buildPeerOptions(name string, index int) simulate.PeerOptions {
 	wrapTransport := func(transport rpc.Transport) rpc.Transport {
 		return &scheduledTransport{Transport: transport, run: r, host: host, index: index}
 	}
+	limit := uploadLimit
+	if r.hasLargeValues {
+		limit = slowUploadLimit
+	}
 	return simulate.PeerOptions{
-		Node: node.Options{Network: r.loadNetworkFile(), OnNetworkUpdate: func() {}, UploadLimit: uploadLimit, WrapTransport: wrapTransport},
+		Node: node.Options{Network: r.loadNetworkFile(), OnNetworkUpdate: func() {}, UploadLimit: limit, WrapTransport: wrapTransport},
 		Host: host, Monitor: r.monitor,
 	}
 }

@@ -48,6 +48,8 @@ type parameters struct {
 	hasOverlaps bool
 	// hasReplacement ends the run with a rolling replacement of all honest peers, and hasDiscard with a mistaken discard.
 	hasReplacement, hasDiscard bool
+	// hasLargeValues gives some values the maximum size, and the peers slowUploadLimit, so that leaders of writes need helpers.
+	hasLargeValues bool
 }
 
 func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -83,8 +85,8 @@ func (p parameters) getFaultLimit() int { return (p.groupSize - 1) / 3 }
 func (p parameters) String() string {
 	return fmt.Sprintf("group size %d, genesis depth %d, colluder slots %d, delay up to %s, loss %g, minimal writes %t, "+
 		"product supervisor %t, supervisors %d, growing %t, expiry %t, restore %t, full groups %t, NAT %t, overlaps %t, replacement %t, discard %t, "+
-		"faults %v, tactics %v",
+		"large values %t, faults %v, tactics %v",
 		p.groupSize, p.genesisDepth, p.colluderSlots, p.maxDelay, p.lossShare, p.minimalWrites,
 		p.hasProductSupervisor, p.supervisorCount, p.isGrowing, p.hasExpiry, p.hasRestore, p.keepsFullGroups, p.hasNAT, p.hasOverlaps,
-		p.hasReplacement, p.hasDiscard, listFaultNames(p.faults), p.tactics)
+		p.hasReplacement, p.hasDiscard, p.hasLargeValues, listFaultNames(p.faults), p.tactics)
 }

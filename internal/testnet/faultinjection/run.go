@@ -95,6 +95,7 @@ func newRun(seed uint64, logOutput io.Writer) *run {
 	r.keepsFullGroups = seed%20 < 10
 	r.hasRestore, r.hasNAT, r.hasOverlaps = seed%8 == 3, seed%3 == 1, seed%2 == 0
 	r.hasReplacement, r.hasDiscard = seed%20 == 5, seed%8 == 7
+	r.hasLargeValues = seed%9 == 2 && r.groupSize > minGroupSize
 	r.supervisorCount = 1
 	if r.hasProductSupervisor {
 		// Four supervisors divide the peers among them.

@@ -69,7 +69,13 @@ func (r *run) checkOutgoingWrite(m message.Message) {
 	}
 }
 
-func (r *run) drawValue() []byte { return binary.BigEndian.AppendUint64(nil, r.random.Uint64()) }
+func (r *run) drawValue() []byte {
+	value := binary.BigEndian.AppendUint64(nil, r.random.Uint64())
+	if r.hasLargeValues && r.random.IntN(8) == 0 {
+		return append(value, make([]byte, record.MaxValueSize-len(value))...)
+	}
+	return value
+}
 
 // drawDraft returns a value, a tombstone, a revocation or the blob of the key, and may give the value a lifetime.
 func (w *writeCall) drawDraft() record.Record {
