@@ -47,7 +47,7 @@ Read these first. They explain why Pollen has its present form.
 | Storage | [The log](store.md), [damage and restores](damage-and-restores.md) |
 | Supervisor | [Several supervisors](several-supervisors.md), [genesis load](genesis-load.md), [600,000 peers](supervisor-at-production-size.md), [range health](range-health.md) |
 | Deployment | [Interfaces](application-interfaces.md), [network file updates and capabilities](network-updates.md) |
-| Scale | [Where the time goes at full size](where-the-time-goes.md), [the ladder](ladder.md), [a healed partition](healed-partition.md), [slots per peer](slots-per-peer.md), [copies behind lookups](copies-behind-lookups.md), [the production ring in a storm](production-storm.md) |
+| Scale | [Where the time goes at full size](where-the-time-goes.md), [reads](reads-on-saturated-machines.md), [copies](copies-on-saturated-machines.md) and [logins](logins-on-busy-machines.md) on saturated machines, [the cost of writes](write-cost.md), [the ladder](ladder.md), [a healed partition](healed-partition.md), [slots per peer](slots-per-peer.md), [copies behind lookups](copies-behind-lookups.md), [the production ring in a storm](production-storm.md) |
 | Test tools | [Fast tests](fast-tests.md), [simulator](simulator.md), [its processor model](cpu-model.md), [simulation at scale](scale.md), [sampled groups under their whole load](whole-load.md), [the runner's figures](runner-measurements.md), [link emulation](link-emulation.md), [several machines](machines.md), [merging their results](gathering.md), [other DHTs](comparison.md) |
 | Structure | [Splitting `group`, and the size of the product](planner-and-size.md) |
 | Checks and reviews | [Promise check](promise-check.md), [an independent check of the redesigned system](final-verification.md), [attacks on shared rounds and write leaders](attacks-on-rounds.md), [on supervisors, repair and hints](attacks-on-supervisors.md), [on resets, recoveries and copies](attacks-on-recoveries.md), [on the last changes of handoffs, partitions and reads](attacks-on-the-last-changes.md), [10,000 seeds on the final product](final-campaign.md), [writes and resets in the campaign](campaign-writes-and-resets.md), [tests of agreement](agreement-tests.md), [what a passing run proves](runner-verdicts.md), [reviews](reviews.md), [design review](design-review.md), [review of changed tests](review-of-test-changes.md), [scenarios against the previous release](scenario-comparison.md) |
@@ -263,6 +263,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [N21: a watch stayed outdated for 72 s without "unavailable"](watch-trusted-a-lagging-member.md)
 - [N22: a lagging receiver of an inbox watch got an acknowledged entry](lagging-inbox-receiver.md)
 - [N23: the example messenger lost unread messages with a lost device](example-lost-unread-messages.md)
+- [A peer beyond its quota replaces one named member (N24, issue 50)](substitutes.md)
 - [One address took the majority of a group (N24)](one-address-takes-a-group.md)
 - [Dial orders isolated a home peer and stopped registrations (N25, N26)](dial-orders.md)
 - [One faulty gateway took all destinations of a client without UDP (N27)](gateway-captures-destinations.md)
@@ -277,15 +278,18 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [Strangers withdrew addresses, filled gateways and named loopback ports (N35)](mappings-streams-and-addresses-of-strangers.md)
 - [A burst of honest connections was closed after the fix of N36](burst-of-api-connections.md)
 - [Connections without a token took memory and delayed health checks (N36)](connections-without-a-token.md)
+- [Traffic to silent peers (N37)](silent-peers.md)
 - [A recovery exhausted its list, and then neither wrote nor ordered (N42)](recovery-exhausts-its-list.md)
 - [An unusable list blocked the next one for 3 minutes (N43)](unused-list-delays-the-next.md)
 - [A restarted supervisor signed no list for 12 hours in a ring with many slots for each peer (N44)](refill-of-a-deep-ring.md)
 - [N46: a merged group has no candidate list (open)](merged-group-without-a-list.md)
 - [N47 to N50, N52, N54, N58, N66: open bugs of long copies, links and health](open-copy-and-link-bugs.md)
 - [N51: a plain reset sealed a range, and could not finish](reset-seals-and-fails.md)
+- [Popular keys failed in a storm (N54)](popular-keys-in-a-storm.md)
 - [N55: `ReceiveEntries` never drained a backlog that outlasted its deadline](receive-never-acknowledged.md)
 - [N56: an inbox listing congested the downlink with its own repetitions](listing-flooded-its-downlink.md)
 - [N57: the download of a large value timed out while data arrived](download-timed-out.md)
+- [N58: a batch of full blobs waited for a timeout](blob-batches.md)
 - [N59: `pollen inbox acknowledge` never finished a rotation](command-never-rotated.md)
 - [N60: calls on many records had a fixed deadline](timeouts-count-from-progress.md)
 - [N61: an account's allowance counted rewritten names, and was not renewed](account-allowance.md)
@@ -304,6 +308,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [J22: a command behind a firewall sealed a healthy range](reset-behind-firewall.md)
 - [Restored virtual machines (T3, T11, T22, J8): open](virtual-machine-generation.md)
 - [T3: why a bare majority cannot tolerate 21 colluders](why-43-of-64.md)
+- [A group shrank beside peers on probation (T5, T12)](shrink-beside-probation.md)
 - [Never shrinking a group loses ranges (T5, T12, T21; open)](never-shrinking-groups.md)
 - [T9: a replaced group saved writes that were lost](writes-of-a-replaced-group.md)
 - [T9: the write-back retired the restored entries of an inbox](write-back-retired-restored-entries.md)
@@ -314,6 +319,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [Wrong clocks of a majority erased live values at once (T16)](step-of-all-clocks.md)
 - [A paused put replaces a live value by an expired one (T17, J6): open](paused-put.md)
 - [T20, T21, T24: the campaign excused too much, and its seeds depended on the build](campaign-excuses-real-survivors.md)
+- [T23: lookups timed out with "no query sent" after a range had recovered](read-window-pauses-outlast-their-cause.md)
 - [T23: the production promise check after the fixes of lost data](production-check-after-the-fixes.md)
 - [T27: the storm's upload test passed or failed by chance](storm-upload-test-by-chance.md)
 - [C4: `revoke` ignored the account of `put` and `delete`](revoke-with-an-account-setting.md)
@@ -324,6 +330,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [A minority of slightly wrong clocks set a put's lifetime (core find 2)](minority-sets-lifetime.md)
 - [A range has two era numbers](two-era-numbers.md)
 - [A replaced group that had missed a new supervisor key served for five minutes](reset-behind-a-new-key.md)
+- [A reset that was killed between two files refused its rerun](reset-killed-between-two-files.md)
 - [A restore found no group for ranges whose members all ran](restore-misses-running-groups.md)
 - [A slow clock of the command dropped the survivors' records](reset-slow-clock.md)
 - [A survivor that returned just before the commit of a rollback was not read](survivor-returns-before-the-commit.md)
