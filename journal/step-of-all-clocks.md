@@ -63,3 +63,22 @@ After a correction of slow clocks, or a suspend of most members, newcomers erase
 
 **Tests.** `TestRotationDuringAStepOfAllClocksErasesNoLiveValue` was the expected failure. Without the fix, `TestNewcomersDuringAStepOfAllClocksCopyAndKeepLiveValues` keeps 5, 0 and 0 of 8 copies with 6, 12 and 40 peers,
 and `TestMembersThatRestartDuringAStepOfAllClocksTakeOverTheRestOfTheHold` none of 14. `TestRestartedMemberAsksItsWholeGroupOnlyDuringAStep` covers the sample.
+
+## The second fix did not cover resets
+
+A model tester ran a plain reset of a group of 7 during a short step, beside 55 spare peers that had started with the right time. In the worst run, all 40 values and 40 blobs were lost.
+
+**Cause.** The members of the new group had never measured, so none had a hold, and the old members were not asked.
+
+**Fix.** A peer that has not measured yet notes the steps of its own wall clock, and reports them as its hold. The hold of most members counts, as well as that of most members that have measured.
+At its first measurement a peer keeps only the group's hold, so a corrected clock of one peer delays nothing.
+
+| Option | Verdict |
+|---|---|
+| Ask the old group, or let the loader pass the hold on | Not built. After a rollback the old group may be gone, and each further way to form a group would need its own transfer |
+| Erase nothing for four hours if too few members have measured | Not built. It delays erasure after every restart of a network, and the group would refuse the records that its sources have rightly erased |
+| **The steps that the newcomers have seen** | Built |
+
+**Cost.** If most members of a new group were suspended, or had slow clocks corrected, in the last four hours, that group erases late. Members that all start during the step still erase at once.
+
+**Test.** `TestResetDuringAStepOfAllClocksKeepsLiveValues` keeps 0 of 14 copies without the fix.

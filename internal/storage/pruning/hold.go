@@ -15,7 +15,8 @@ import (
 
 // An erasure cannot be undone, and the monotonic clock is the only one that a wrong time source of all members does not move.
 // So a peer erases by the lowest of its recent measurements. One that has none from before a step takes over the hold of
-// the group. One that has seen a step asks the group too, because its own suspend looks the same.
+// the group. One that has seen a step asks the group too, because its own suspend looks the same. A peer that has not measured
+// yet has its wall clock as evidence, so a group of newcomers needs no predecessor to learn of a step.
 
 const (
 	// intervalsPerHold is the number of times Options.Interval for which a step forward of the network time must last
@@ -36,6 +37,20 @@ type hold struct {
 
 func (h hold) extrapolate(now time.Duration) time.Time { return h.networkTime.Add(now - h.readAt) }
 
+// recordClockStep reads the wall clock, and adds the previous reading to holds if the clock has stepped since.
+// It has no effect after the first measurement.
+func (p *Pruner) recordClockStep() {
+	if !p.networkTime.IsZero() {
+		return
+	}
+	now, previous := p.options.Env.Now(), p.clockReading
+	p.clockReading = hold{networkTime: p.options.Env.WallTime(), readAt: now}
+	if p.clockReading.networkTime.Sub(previous.extrapolate(now)) >= p.getMinStep() {
+		previous.expiresAt = now + intervalsPerHold*p.options.Interval
+		p.holds = append(p.listHolds(), previous)
+	}
+}
+
 // listHolds returns the holds that count if the latest measurement is replaced now.
 func (p *Pruner) listHolds() []hold {
 	now := p.options.Env.Now()
@@ -48,6 +63,7 @@ func (p *Pruner) listHolds() []hold {
 
 // describeHold compares the local holds with networkTime, which is a measurement of the present.
 func (p *Pruner) describeHold(networkTime time.Time) *message.ErasureHoldReply {
+	p.recordClockStep()
 	now, reply := p.options.Env.Now(), &message.ErasureHoldReply{HasMeasured: !p.networkTime.IsZero()}
 	for _, h := range p.listHolds() {
 		if lag := networkTime.Sub(h.extrapolate(now)); lag >= p.getMinStep() {
@@ -95,9 +111,9 @@ type holdQuery struct {
 	slots   []int
 	cancels []env.Cancel
 
-	endedCount, replyCount, withoutHoldCount int
-	// lags and remainders have one entry for each member that has measured, in seconds.
-	lags, remainders []uint32
+	// withoutHoldCount counts only members that have measured.
+	endedCount, withoutHoldCount int
+	replies                      []*message.ErasureHoldReply
 }
 
 // requestHolds asks further members, until q has asked memberCount.
@@ -116,27 +132,40 @@ func (q *holdQuery) requestHolds(memberCount int) {
 func (q *holdQuery) addReply(reply *message.ErasureHoldReply, err error) {
 	q.endedCount++
 	if err == nil {
-		q.replyCount++
-	}
-	if err == nil && reply.HasMeasured {
-		q.lags, q.remainders = append(q.lags, reply.LagSeconds), append(q.remainders, reply.RemainingSeconds)
-		if reply.LagSeconds == 0 {
+		q.replies = append(q.replies, reply)
+		if reply.HasMeasured && reply.LagSeconds == 0 {
 			q.withoutHoldCount++
 		}
 	}
-	isSample, hasHold := len(q.cancels) < q.config.Size(), q.withoutHoldCount < len(q.lags)
+	isSample, replyCount := len(q.cancels) < q.config.Size(), len(q.replies)
+	hasHold := err == nil && reply.LagSeconds > 0
 	switch {
-	case isSample && (hasHold || q.endedCount-q.replyCount > holdSampleSize-holdSampleQuorum):
+	case isSample && (hasHold || q.endedCount-replyCount > holdSampleSize-holdSampleQuorum):
 		q.requestHolds(q.config.Size())
-	case isSample && q.replyCount == holdSampleQuorum || q.withoutHoldCount >= q.config.Majority():
+	case isSample && replyCount == holdSampleQuorum || q.withoutHoldCount >= q.config.Majority():
 		q.finish(hold{}, nil)
 	case q.endedCount < q.config.Size():
-	case q.replyCount < q.config.Majority():
+	case replyCount < q.config.Majority():
 		q.finish(hold{}, errHoldUnknown)
 	default:
-		lag, remaining := q.findSupported(q.lags), q.findSupported(q.remainders)
-		q.finish(hold{q.networkTime.Add(-lag), q.startedAt, q.startedAt + remaining}, nil)
+		q.finish(q.computeHold(), nil)
 	}
+}
+
+// computeHold returns the hold of most members that have measured, or else that of most members. One that has neither
+// measured nor seen a step may have started during it, so it must not outvote the measurements.
+func (q *holdQuery) computeHold() hold {
+	var lag, remaining time.Duration
+	for _, requiresMeasurement := range []bool{true, false} {
+		var lags, remainders []uint32
+		for _, reply := range q.replies {
+			if reply.HasMeasured || !requiresMeasurement {
+				lags, remainders = append(lags, reply.LagSeconds), append(remainders, reply.RemainingSeconds)
+			}
+		}
+		lag, remaining = max(lag, q.findSupported(lags)), max(remaining, q.findSupported(remainders))
+	}
+	return hold{q.networkTime.Add(-lag), q.startedAt, q.startedAt + remaining}
 }
 
 func (q *holdQuery) finish(groupHold hold, err error) {

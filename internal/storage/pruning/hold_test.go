@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/client/lookup"
+	"pollen.example/pollen/internal/format/keyspace"
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
@@ -24,7 +25,7 @@ type expiringRange struct {
 }
 
 func startExpiringRange(t *testing.T, peerCount, groupSize int) *expiringRange {
-	r := &expiringRange{Cluster: cluster.Start(t, cluster.Options{PeerCount: peerCount, GroupSize: groupSize, AdjustTiming: []func(*ring.Timing){
+	r := &expiringRange{Cluster: cluster.Start(t, cluster.Options{PeerCount: peerCount, GroupSize: groupSize, RootKey: cluster.RootKey.ID(), AdjustTiming: []func(*ring.Timing){
 		cluster.DisableResizes, func(timing *ring.Timing) { timing.ListInterval = holdTestInterval },
 	}})}
 	r.records = []*record.Record{r.putDraft(record.Record{Name: "live"}, day), r.putDraft(record.Record{Kind: record.KindBlob}, day)}
@@ -123,4 +124,16 @@ func TestRestartedMemberAsksItsWholeGroupOnlyDuringAStep(t *testing.T) {
 	r.restartWithClockOffset(1, 30*day)
 	require.GreaterOrEqual(t, requestCounts[1], groupSize-1)
 	require.Equal(t, groupSize*len(r.records), r.countCopies(r.records...))
+}
+
+// The spare peers have never measured the network time, and the members that have the hold are in another configuration.
+func TestResetDuringAStepOfAllClocksKeepsLiveValues(t *testing.T) {
+	slowtest.Skip(t)
+	r := startExpiringRange(t, 7, 7)
+	r.AddPeers(60)
+	r.RunFor(70 * time.Second)
+	r.runWithClockOffset(30*day, 0)
+	r.Reset(nil, keyspace.Prefix{}, 0)
+	r.RunFor(2 * holdTestInterval)
+	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
 }

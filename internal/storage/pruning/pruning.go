@@ -52,7 +52,10 @@ type Pruner struct {
 	// advance shortens the interval after the first measurement, so that peers which start together measure at different times.
 	advance time.Duration
 	// holds has the measurements that were the latest during the past intervalsPerHold, and the holds of the group.
+	// Before the first measurement, it has the readings of the wall clock that preceded a step.
 	holds []hold
+	// clockReading is the latest reading of the wall clock before the first measurement.
+	clockReading hold
 	// groupHold is the hold that the group had at the latest measurement.
 	groupHold hold
 	// failedAt is when the latest measurement failed, or zero if it succeeded.
@@ -64,6 +67,7 @@ type Pruner struct {
 // New starts a Pruner.
 func New(options Options) *Pruner {
 	p := &Pruner{options: options, claims: lru.New[ring.Ref, sourceClaims](maxSourceConfigs)}
+	p.clockReading = hold{networkTime: options.Env.WallTime(), readAt: options.Env.Now()}
 	env.Repeat(options.Env, options.Interval/ticksPerInterval, p.pruneStore)
 	if options.Mux != nil {
 		rpc.Handle(options.Mux, p.handleHoldRequest)
@@ -72,6 +76,7 @@ func New(options Options) *Pruner {
 }
 
 func (p *Pruner) pruneStore() {
+	p.recordClockStep()
 	if prefixes := p.options.ListPrefixes(); len(prefixes) > 0 {
 		p.measureIfDue(prefixes[0].FirstKey())
 	} else if recordCount, _ := p.options.Store.Usage(keyspace.Prefix{}); recordCount > 0 {
@@ -142,6 +147,10 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 			p.isMeasuring, p.failedAt = false, e.Now()
 			if err != nil {
 				return
+			}
+			if p.networkTime.IsZero() {
+				// A step of the local clock alone was a correction or a suspend.
+				p.holds = nil
 			}
 			p.holds, p.groupHold = p.listHolds(), groupHold
 			if e.Now() < groupHold.expiresAt {
