@@ -18,7 +18,7 @@
 
 Substitutes therefore bring colluders to at most 49 slots minus the running honest members. A partition that leaves a majority adds at most 16. We chose 49 because 5% of the addresses of a small network hold up to 5 slots.
 
-Writing that down showed one more way: after a restart, the supervisor had forgotten the addresses of hidden members, and one address reached 8 of 22 slots. It now stores the addresses that hold several slots.
+Writing that down showed one more way: after a restart, the supervisor had forgotten the addresses of hidden members, and one address reached 8 of 22 slots. It now stores the addresses of all members.
 
 ## What we rejected
 
@@ -44,3 +44,14 @@ The address of N24 held at most 1 slot in 29 lists.
 **Tests.** `TestServersReplaceManyDepartedAddresses`, `TestOneAddressRestoresTheQuorumOfAMajorityWithinTheFaultLimit` and `TestAddressThatHidesItsMembersGainsNoSlotsFromRestartsOfTheSupervisor` fail without the fix.
 `admission/quota_test.go` has the attacks above, and the former expected failure of the second case. All 46 results of the placement model are unchanged.
 Still open: `TestKnownBugSlotsStayVacantBesideTheIdlePeersOfOneAddress` and `TestKnownBugAddressThatHidesItsMembersGainsSlotsFromARestoredSupervisor`.
+The repeated partitions are `TestKnownBugRepeatedPartitionsLetSeveralAddressesPassTheFaultLimit`: after three, three addresses hold 27 of 64 slots.
+
+## What a model tester then found on real processes
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a move to three servers, a group of 32 kept 25 members, and the loss of one server lost the majority | Substitutes stopped at the margin, which is one slot short of that | With at most three running addresses, each gets up to the fault limit. No two of them can then both be faulty within any assumption | `TestGroupOnThreeServersKeepsAMajorityAfterTheLossOfOne` |
+| After a takeover among six supervisors, an address whose peers all answered held 9 of 22 slots | The new signer did not know the addresses of members in other shards, although its sample had them | It takes unknown addresses from the sample | `TestMemberWithAnUnknownAddressCountsAgainstItsSampledAddress` |
+| An address hid its only member, and held 8 of 22 slots after a restart of the supervisor | Only addresses with several slots were stored | All are stored, which adds about 40 bytes for each member to each saved configuration of a public network | `TestAddressOfASingleMemberIsStored` |
+
+Each test fails without its fix. We did not raise the margin for all groups: one more substitute lets colluders with 5 slots reach 22 in a partition.

@@ -81,16 +81,12 @@ func codeStoredSources(sources *[]storedSource) wire.Value {
 	return wire.Func(func(c *wire.Codec) { wire.Slice(c, sources, ring.MaxGroupSize) })
 }
 
-// saveMemberSources stores the addresses that hold several slots of g. Otherwise one could hide its members from a restarted
+// saveMemberSources stores the addresses of the members of g. Otherwise one could hide its members from a restarted
 // supervisor, and get as many again.
 func (s *Supervisor) saveMemberSources(g *group) {
-	slotCounts := map[admission.Source]int{}
-	for _, source := range g.memberSources {
-		slotCounts[source]++
-	}
 	var sources []storedSource
 	for _, member := range g.config().Members {
-		if source := g.memberSources[member.ID]; source != 0 && slotCounts[source] > 1 {
+		if source := g.memberSources[member.ID]; source != 0 {
 			sources = append(sources, storedSource{member.ID, source})
 		}
 	}
@@ -111,6 +107,20 @@ func (s *Supervisor) restoreMemberSources(g *group) error {
 		g.memberSources[stored.id] = stored.source
 	}
 	return err
+}
+
+// completeMemberSources sets the unknown addresses of the members of g, which may be nil, to those in drawn. The local registry
+// lacks the members of other shards.
+func (s *Supervisor) completeMemberSources(g *group, drawn []admission.Candidate) {
+	if g == nil || !s.hasPublicPeers() {
+		return
+	}
+	g.memberSources = s.findMemberSources(g.config(), table{g})
+	for _, peer := range drawn {
+		if source, isMember := g.memberSources[peer.Contact.ID]; isMember && source == 0 {
+			g.memberSources[peer.Contact.ID] = peer.Source
+		}
+	}
 }
 
 // newQuota returns the quota for a list of g, or for a new group if g is nil.
@@ -140,9 +150,11 @@ func (s *Supervisor) countRequiredSlots(g *group) int {
 
 // applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, and its spares and substitutes to onDone.
 func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func(selected, spares []admission.Candidate, substitutes []admission.Substitute)) {
+	s.completeMemberSources(g, drawn)
 	hidden := s.newQuota(g).ListHiddenMembers(drawn)
 	s.findSilentPeers(admission.ListContacts(hidden), func(silent map[identity.ID]bool) {
 		// The group may have changed meanwhile.
+		s.completeMemberSources(g, drawn)
 		running := slices.DeleteFunc(hidden, func(member admission.Candidate) bool {
 			return silent[member.Contact.ID] || g.config().FindSlot(member.Contact.ID) < 0
 		})

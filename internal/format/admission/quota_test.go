@@ -133,3 +133,27 @@ func TestServersOnWhichAGroupDependsGetASpareForEachFailedMember(t *testing.T) {
 	running, failed := makePeers(0, 0, 6, 1), makePeers(1, 100, 2, 5)
 	require.Len(t, listNewPeers(slices.Concat(running, failed), slices.Concat(running, makePeers(2, 100, 2, 20))), len(failed))
 }
+
+func TestGroupOnThreeServersKeepsAMajorityAfterTheLossOfOne(t *testing.T) {
+	g := newDecliningGroup(makePeers(0, 0, ring.MaxGroupSize, 1), makePeers(2, 100, 3, 30))
+	for len(g.running) > 0 {
+		g.running, g.departed = g.running[4:], append(g.departed, g.running[:4]...)
+		g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(g.running, g.joined, g.idle)))
+	}
+	held := NewQuota(g.joined).held
+	for _, member := range g.joined {
+		require.LessOrEqual(t, held[member.Source], 21)
+		require.GreaterOrEqual(t, len(g.joined)-held[member.Source], 33)
+	}
+}
+
+// Each partition hides 14 further members from the others, so each leaves a majority of the latest configuration.
+func TestKnownBugRepeatedPartitionsLetSeveralAddressesPassTheFaultLimit(t *testing.T) {
+	g := newDecliningGroup(makePeers(0, 0, ring.MaxGroupSize, 1), makePeers(2, 100, 3, 30))
+	for range 3 {
+		g.running, g.departed = g.running[14:], append(g.departed, g.running[:14]...)
+		require.GreaterOrEqual(t, len(g.running)+len(g.joined), 33)
+		g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(g.running, g.joined, g.idle)))
+	}
+	knownbug.ExpectMiss(t, "slots of three addresses", len(g.joined), 21, 27)
+}

@@ -14,6 +14,10 @@ import (
 // A bare majority then lacks 16, so the colluders on its side of a partition stay within the fault limit if they held up to 5 slots.
 const marginDivisor = 4
 
+// minAddressCount is the fewest addresses that hold a quorum within the fault limit. With only that many, the margin does not
+// cover the loss of one, and the fault limit of each address is the only bound: two of them are a majority in any case.
+const minAddressCount = 3
+
 // Substitute is a peer that can get only the slot of the member MemberID.
 type Substitute struct {
 	Candidate
@@ -45,6 +49,9 @@ func (q *Quota) SelectSubstitutes(drawn []Candidate) (substitutes []Substitute) 
 		return substitutes
 	}
 	targetCount := config.Quorum() + (config.FaultLimit()+marginDivisor-1)/marginDivisor
+	if CountWeight(ListSources(drawn)) <= minAddressCount {
+		targetCount = len(q.members)
+	}
 	for index, peer := range q.takeEvenly(drawn, config.FaultLimit(), targetCount-len(q.isListed)) {
 		substitutes = append(substitutes, Substitute{peer, remaining[index].Contact.ID})
 	}
