@@ -82,3 +82,16 @@ At its first measurement a peer keeps only the group's hold, so a corrected cloc
 **Cost.** If most members of a new group were suspended, or had slow clocks corrected, in the last four hours, that group erases late. Members that all start during the step still erase at once.
 
 **Test.** `TestResetDuringAStepOfAllClocksKeepsLiveValues` keeps 0 of 14 copies without the fix.
+
+## Nor a quick rolling restart
+
+The same tester restarted seven members, one at a time, during a step, and lost all values and blobs in 3 of 3 runs with a shortened list interval.
+
+**Cause.** A restarted member asked for the hold with its first measurement, after 112 s by default. If all restarted within that time, nobody had one.
+
+**Fix.** A peer that starts with a slot asks for the hold at once, against its wall clock, and reports it like a step of its own. We did not measure at the start instead: a group that boots with wrong clocks would then drop blobs before they are corrected.
+A stored hold would not help, because the monotonic clock does not outlast a restart.
+
+**Cost.** 12 further requests at such a start, or up to two for each member if several are down.
+
+**Test.** `TestQuickRollingRestartDuringAStepOfAllClocksKeepsLiveValues` keeps 0 of 14 copies without the fix.

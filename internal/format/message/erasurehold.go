@@ -16,7 +16,8 @@ func (m *ErasureHoldRequest) Code(c *wire.Codec) { wire.Uint(c, &m.UnixSeconds) 
 
 // ErasureHoldReply answers ErasureHoldRequest.
 type ErasureHoldReply struct {
-	// HasMeasured is false if the member has not measured the network time since its start. Its hold is then from its wall clock.
+	// HasMeasured is false if the member has not measured the network time since its start.
+	// Its hold is then from a step of its wall clock, or that of its group at that start.
 	HasMeasured bool
 	// The member erases by a time that is LagSeconds earlier, for another RemainingSeconds. Both are zero without a hold.
 	LagSeconds, RemainingSeconds uint32

@@ -25,6 +25,8 @@ const (
 	// A query first asks holdSampleSize random members, and ends if the first holdSampleQuorum replies have no hold. Colluders
 	// are that many in about one of 1,000 samples, and then end the hold of one peer.
 	holdSampleSize, holdSampleQuorum = 12, 9
+	// restoreAttemptCount limits the queries at a start, since most of the group may be down.
+	restoreAttemptCount = 2
 )
 
 var errHoldUnknown = errors.New("fewer than a majority of the members have answered erasure_hold_request")
@@ -78,7 +80,7 @@ func (p *Pruner) handleHoldRequest(request *rpc.Request, m *message.ErasureHoldR
 	request.Reply(p.describeHold(time.Unix(int64(m.UnixSeconds), 0)))
 }
 
-// queryGroupHold passes to onDone the hold that the group of key has against networkTime, a measurement of the present, or
+// queryGroupHold passes to onDone the hold that the group of key has against networkTime, a reading of the present, or
 // an expired one. It sends nothing if the earlier measurements of this peer agree with networkTime.
 func (p *Pruner) queryGroupHold(key keyspace.Key, networkTime time.Time, onDone func(hold, error)) {
 	own := p.describeHold(networkTime)
@@ -97,6 +99,22 @@ func (p *Pruner) queryGroupHold(key keyspace.Key, networkTime time.Time, onDone 
 		slots: p.options.Env.Random().Perm(config.Size()),
 	}
 	query.requestHolds(min(holdSampleSize, config.Size()))
+}
+
+// restoreHold takes over the hold of the group after a restart, in up to attemptCount queries. Otherwise all members could
+// restart, one at a time, before any of them has measured.
+func (p *Pruner) restoreHold(attemptCount int) {
+	prefixes, e := p.options.ListPrefixes(), p.options.Env
+	if len(prefixes) == 0 || attemptCount == 0 || !p.networkTime.IsZero() {
+		return
+	}
+	p.queryGroupHold(prefixes[0].FirstKey(), e.WallTime(), func(groupHold hold, err error) {
+		if err != nil {
+			e.After(time.Second, func() { p.restoreHold(attemptCount - 1) })
+		} else if p.networkTime.IsZero() && e.Now() < groupHold.expiresAt {
+			p.holds = append(p.holds, groupHold)
+		}
+	})
 }
 
 // holdQuery collects the holds of the members of config.

@@ -12,6 +12,7 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
@@ -63,9 +64,18 @@ func (r *expiringRange) countCopies(records ...*record.Record) (copyCount int) {
 }
 
 func (r *expiringRange) restartWithClockOffset(index int, offset time.Duration) {
+	r.restartPeer(index, offset)
+	r.runWithClockOffset(offset, 1)
+}
+
+// restartPeer sets the offset of the new host's clock before its peer reads it.
+func (r *expiringRange) restartPeer(index int, clockOffset time.Duration) {
+	r.WrapTransport = func(peer *cluster.Peer, transport rpc.Transport) rpc.Transport {
+		peer.Host.SetClockOffset(clockOffset)
+		return transport
+	}
 	cluster.CrashPeers(r.Peers[index : index+1])
 	r.RestartPeers(r.Peers[index : index+1])
-	r.runWithClockOffset(offset, 1)
 }
 
 // Some newcomers have measured the time in an earlier slot, and others never have.
@@ -110,7 +120,8 @@ func TestHoldOfASuspendedMinorityIsNotTakenOver(t *testing.T) {
 
 func TestRestartedMemberAsksItsWholeGroupOnlyDuringAStep(t *testing.T) {
 	slowtest.Skip(t)
-	const groupSize, sampleSize = 16, 12
+	// A member asks at its start, and with its first measurement.
+	const groupSize, sampleSize, queryCount = 16, 12, 2
 	r := startExpiringRange(t, groupSize, groupSize)
 	requestCounts := map[int]int{}
 	r.IsWithheld = func(sender *cluster.Peer, m message.Message) bool {
@@ -120,9 +131,9 @@ func TestRestartedMemberAsksItsWholeGroupOnlyDuringAStep(t *testing.T) {
 		return false
 	}
 	r.restartWithClockOffset(0, 0)
-	require.InDelta(t, sampleSize, requestCounts[0], 1)
+	require.InDelta(t, queryCount*sampleSize, requestCounts[0], queryCount)
 	r.restartWithClockOffset(1, 30*day)
-	require.GreaterOrEqual(t, requestCounts[1], groupSize-1)
+	require.GreaterOrEqual(t, requestCounts[1], queryCount*(groupSize-1))
 	require.Equal(t, groupSize*len(r.records), r.countCopies(r.records...))
 }
 
@@ -134,6 +145,19 @@ func TestResetDuringAStepOfAllClocksKeepsLiveValues(t *testing.T) {
 	r.RunFor(70 * time.Second)
 	r.runWithClockOffset(30*day, 0)
 	r.Reset(nil, keyspace.Prefix{}, 0)
+	r.RunFor(2 * holdTestInterval)
+	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
+}
+
+// All members restart before the first of them measures the network time again.
+func TestQuickRollingRestartDuringAStepOfAllClocksKeepsLiveValues(t *testing.T) {
+	slowtest.Skip(t)
+	r := startExpiringRange(t, 7, 7)
+	r.runWithClockOffset(30*day, 0)
+	for index := range r.Peers {
+		r.restartPeer(index, 30*day)
+		r.RunFor(2 * time.Second)
+	}
 	r.RunFor(2 * holdTestInterval)
 	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
 }

@@ -52,7 +52,7 @@ type Pruner struct {
 	// advance shortens the interval after the first measurement, so that peers which start together measure at different times.
 	advance time.Duration
 	// holds has the measurements that were the latest during the past intervalsPerHold, and the holds of the group.
-	// Before the first measurement, it has the readings of the wall clock that preceded a step.
+	// Before the first measurement, it has the readings of the wall clock that preceded a step, and the group's hold at the start.
 	holds []hold
 	// clockReading is the latest reading of the wall clock before the first measurement.
 	clockReading hold
@@ -71,6 +71,7 @@ func New(options Options) *Pruner {
 	env.Repeat(options.Env, options.Interval/ticksPerInterval, p.pruneStore)
 	if options.Mux != nil {
 		rpc.Handle(options.Mux, p.handleHoldRequest)
+		options.Env.After(0, func() { p.restoreHold(restoreAttemptCount) })
 	}
 	return p
 }
