@@ -26,6 +26,8 @@ func startFullGroupOnTwoAddresses(t *testing.T) *cluster.Cluster {
 	cluster.CrashPeers(c.Peers)
 	c.RestartPeers(c.Peers)
 	c.RunFor(2 * time.Minute)
+	c.Supervisor.DeleteStoredSources()
+	c.RunFor(100 * time.Millisecond)
 	c.RestartSupervisor()
 	c.RunFor(10 * time.Minute)
 	return c
