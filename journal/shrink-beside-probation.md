@@ -21,3 +21,15 @@ We had [kept the probation](loosened-tests.md) because a colluder can create ide
 **Still open.** A partition that hides all spare peers [still shrinks](never-shrinking-groups.md) such a group. So does a loss while no supervisor can list them.
 
 **Tests.** Both cases of `TestGroupDoesNotShrinkBesidePeersOnProbation` fail without the fix. `TestRestoredPeerTakesAVacantSlotWithinAMinute` was an expected failure, and now passes.
+
+## The orderer is not always the signer
+
+A model tester showed on real processes that the group still shrank to 4 with two, three or six supervisors, and after a restart of a single one.
+
+**Cause.** Only a supervisor that knew the group's list postponed the order, and it ended the probation in its own registry alone.
+
+**Fix.** A supervisor that ends the probation says so in its status for 15 s, and the others follow at their next poll. An orderer without a list of its own postpones during that time, and a restarted one signs a list from its saved leases.
+
+**What failed.** A sample that was being drawn when the probation ended lacked the new peers, so it is drawn again. With shards, the second draw waits for three polls, or the list had 5 peers.
+
+**Test.** `TestOrdererWithoutTheListDoesNotShrinkAGroupBesidePeersOnProbation` fails without the fix for 2, 3 and 6 supervisors, and for the restart with 2 of 6 seeds.

@@ -101,7 +101,7 @@ func (s *Supervisor) maySignList(g *group) bool {
 func isListUrgent(g *group) bool {
 	isDepleted := g.config().ReplacementCount >= earlyRenewalCount
 	if g.list == nil {
-		return isDepleted || g.health.diagnosis.Health == HealthUnavailable
+		return isDepleted || g.isShrinkPostponed || g.health.diagnosis.Health == HealthUnavailable
 	}
 	return isDepleted && g.config().ListNumber >= g.list.Number
 }

@@ -53,6 +53,8 @@ type cooperation struct {
 	contactedAt time.Duration
 	// syncStartedAt is zero unless a check of the disk is pending.
 	syncStartedAt time.Duration
+	// probationEndedAt is when the supervisor last ended the probation of peers for a group that would shrink.
+	probationEndedAt time.Duration
 }
 
 // getIndex returns the local index in the network, or -1 if an update has removed the supervisor or replaced its key.
@@ -138,6 +140,9 @@ func (s *Supervisor) acceptStatus(contact ring.Contact, remote *remoteSupervisor
 		s.endRelearning()
 		s.endRefill()
 	}
+	if status.HasEndedProbation {
+		s.registry.EndProbationOfRunningPeers(s.env.Now())
+	}
 	remote.status, remote.answeredAt, remote.failureCount = status, s.env.Now(), 0
 	s.lastListNumber = max(s.lastListNumber, status.LastListNumber)
 	if status.Layout != s.layout && s.updates != nil {
@@ -152,6 +157,7 @@ func (s *Supervisor) handleStatusRequest(request *rpc.Request, _ *message.Superv
 	request.Reply(&message.SupervisorStatus{
 		Layout: s.layout, IsAwaitingGenesis: s.genesis.isAllowed, IsRefilling: s.refill.isActive, CanSign: s.canSign(), CanOrder: s.canOrder(),
 		GrantsLeases: s.grantWriteLease().IsGranted, Store: s.storeID, LastListNumber: s.lastListNumber, Shards: s.localCounts.Shards,
+		HasEndedProbation: s.hasEndedProbation(),
 	})
 }
 

@@ -42,6 +42,8 @@ type listUsage struct {
 	isChecking bool
 	// discardedAt is when a new sample last had too few further peers to be signed.
 	discardedAt time.Duration
+	// isShrinkPostponed is set if a recovery has waited for a list with more peers.
+	isShrinkPostponed bool
 }
 
 // getMinRunningCount returns the number of running peers below which the list of g is short.

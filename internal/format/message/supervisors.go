@@ -30,6 +30,8 @@ type SupervisorStatus struct {
 	Layout ring.Hash
 	// IsRefilling reports that the registry lacks peers, and CanSign that the sender takes on the lists of its ranges.
 	IsAwaitingGenesis, IsRefilling, CanSign, GrantsLeases bool
+	// HasEndedProbation asks the poller to end the probation of its peers too, because a group would shrink.
+	HasEndedProbation bool
 	// CanOrder reports that the sender could store an order in Store, and deliver it.
 	CanOrder       bool
 	Store          ring.StoreID
@@ -40,7 +42,7 @@ type SupervisorStatus struct {
 // Code implements wire.Value.
 func (m *SupervisorStatus) Code(c *wire.Codec) {
 	m.Layout.Code(c)
-	c.Flags(&m.IsAwaitingGenesis, &m.IsRefilling, &m.CanSign, &m.GrantsLeases, &m.CanOrder)
+	c.Flags(&m.IsAwaitingGenesis, &m.IsRefilling, &m.CanSign, &m.GrantsLeases, &m.CanOrder, &m.HasEndedProbation)
 	m.Store.Code(c)
 	wire.Uint(c, &m.LastListNumber)
 	wire.Slice(c, &m.Shards, maxShards)

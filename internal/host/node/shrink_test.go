@@ -58,3 +58,27 @@ func TestGroupDoesNotShrinkBesidePeersOnProbation(t *testing.T) {
 		})
 	}
 }
+
+// The orderer has not signed the list, or has forgotten it in a restart. Six supervisors divide the peers into shards.
+func TestOrdererWithoutTheListDoesNotShrinkAGroupBesidePeersOnProbation(t *testing.T) {
+	slowtest.Skip(t)
+	for _, supervisorCount := range []int{1, 2, 3, 6} {
+		t.Run(fmt.Sprintf("%d supervisors", supervisorCount), func(t *testing.T) {
+			n := &testNetwork{cluster.Start(t, cluster.Options{
+				PeerCount: 7, GroupSize: 7, SupervisorCount: supervisorCount, RootKey: cluster.RootKey.ID(),
+				AdjustTiming: []func(*ring.Timing){cluster.DisableResizes},
+			})}
+			config := n.WaitUntilHealthy(time.Minute)[0]
+			n.RunFor(2 * time.Minute)
+			if supervisorCount == 1 {
+				n.RestartSupervisor()
+				n.RunFor(5 * time.Second)
+			}
+			n.AddPeers(3)
+			n.RunFor(5 * time.Second)
+			cluster.CrashPeers(n.ListMembers(config)[:3])
+			n.inspectProvenConfigs(time.Minute, func(proven *ring.Config) { require.Equal(t, 7, proven.Size()) })
+			n.RequireAllSaved()
+		})
+	}
+}
