@@ -3,6 +3,7 @@ package coordinator
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"pollen.example/pollen/internal/base/env"
@@ -18,8 +19,9 @@ import (
 // while it still holds leases. One group does not suffice: it renews its own leases in a partition that hides the reset of
 // another range from it. See spec/fence.pml.
 
-// maxConfirmationRequests limits the groups whose members are being asked for their leases.
-const maxConfirmationRequests = 8
+// maxConfirmationRequests limits the groups whose members are being asked for their leases. That is at most
+// half of baseTaskRate in each tick.
+const maxConfirmationRequests = 32
 
 // resetConfirmation is the state of a supervisor whose list of resets is not confirmed.
 type resetConfirmation struct {
@@ -73,16 +75,25 @@ func (s *Supervisor) requestConfirmation(g *group) {
 	}
 	state.isPending = true
 	c.pendingRequestCount++
-	s.filterMembers(config, &message.WriteLeaseRequest{Prefix: config.Prefix}, func(reply message.Message) bool {
-		lease, isLease := reply.(*message.WriteLeaseReply)
-		return isLease && lease.IsGranted && s.network.Resets.Contains(lease.LastReset)
-	}, func(holders ring.Slots) {
+	holderCount := 0
+	finish := sync.OnceFunc(func() {
 		c.pendingRequestCount--
-		state.isPending, state.isConfirmed = false, holders.Count() > config.FaultLimit()
+		state.isPending, state.isConfirmed = false, holderCount > config.FaultLimit()
 		if s.areAllRangesConfirmed() {
 			s.confirmResets()
 		}
 	})
+	s.filterMembers(config, &message.WriteLeaseRequest{Prefix: config.Prefix}, func(reply message.Message) bool {
+		lease, isLease := reply.(*message.WriteLeaseReply)
+		isHolder := isLease && lease.IsGranted && s.network.Resets.Contains(lease.LastReset)
+		if isHolder {
+			holderCount++
+		}
+		if holderCount > config.FaultLimit() {
+			finish()
+		}
+		return isHolder
+	}, func(ring.Slots) { finish() })
 }
 
 func (s *Supervisor) areAllRangesConfirmed() bool {

@@ -15,3 +15,5 @@ func (s *Supervisor) DeleteStoredSources() {
 	}
 	s.store.Sync(func() {})
 }
+
+func (s *Supervisor) HasConfirmedResets() bool { return s.confirmation == nil }
