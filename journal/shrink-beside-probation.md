@@ -33,3 +33,4 @@ A model tester showed on real processes that the group still shrank to 4 with tw
 **What failed.** A sample that was being drawn when the probation ended lacked the new peers, so it is drawn again. With shards, the second draw waits for three polls, or the list had 5 peers.
 
 **Test.** `TestOrdererWithoutTheListDoesNotShrinkAGroupBesidePeersOnProbation` fails without the fix for 2, 3 and 6 supervisors, and for the restart with 2 of 6 seeds.
+With it, 79 of the 80 runs of seeds 0 to 19 pass. With seed 9 and six supervisors, the list of seven is signed 2 s before the first request, but the survivors keep their plan of four until the orderer gives in. We have not found out why.

@@ -11,6 +11,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/storage/store"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -22,15 +23,21 @@ func TestGroupThatMissedAResetConfirmsNoOutdatedSupervisor(t *testing.T) {
 	}
 }
 
-func checkConfirmationByAnotherGroup(t *testing.T, isCutOff bool) {
-	n := &testNetwork{cluster.Start(t, cluster.Options{
+// startTwoRangesWithRootKey returns two groups without a common member. The first of configs holds name.
+func startTwoRangesWithRootKey(t *testing.T) (n *testNetwork, name string, configs []*ring.Config) {
+	n = &testNetwork{cluster.Start(t, cluster.Options{
 		PeerCount: 8, GroupSize: 4, Depth: 1, RootKey: cluster.RootKey.ID(),
 		AdjustTiming: []func(*ring.Timing){cluster.DisableResizes, cluster.DisableRotation},
 	})}
-	configs, name := n.SeparateGroups(), cluster.BuildName(0)
+	configs, name = n.SeparateGroups(), cluster.BuildName(0)
 	if !configs[0].Prefix.Contains(cluster.DeriveKey(name)) {
 		slices.Reverse(configs)
 	}
+	return n, name, configs
+}
+
+func checkConfirmationByAnotherGroup(t *testing.T, isCutOff bool) {
+	n, name, configs := startTwoRangesWithRootKey(t)
 	replaced, uninformed := n.ListMembers(configs[0]), n.ListMembers(configs[1])
 	n.RestartSupervisor()
 	n.RunFor(n.Parameters.Timing.Lease)
@@ -59,4 +66,19 @@ func checkConfirmationByAnotherGroup(t *testing.T, isCutOff bool) {
 	n.Reset(newPeers[0].Parameters.Resets, configs[0].Prefix, 1)
 	n.writeWhenWritable(time.Minute)
 	n.RequireAllSaved()
+}
+
+func TestKnownBugRestoredSupervisorGrantsNoLeaseWhileAnotherRangeIsDown(t *testing.T) {
+	slowtest.Skip(t)
+	n, name, configs := startTwoRangesWithRootKey(t)
+	restarted, down := n.ListMembers(configs[0]), n.ListMembers(configs[1])
+	cluster.CrashPeers(down)
+	n.RestoreSupervisor(store.Snapshot{})
+	n.RunFor(n.Parameters.Timing.Lease)
+	require.NoError(t, n.Put(name))
+	cluster.CrashPeers(restarted)
+	n.RestartPeers(restarted)
+	n.RunFor(n.Parameters.Timing.Lease)
+	err := n.Put(name)
+	knownbug.ExpectFailure(t, "unavailable", func(t require.TestingT) { require.NoError(t, err) }, func() { require.NoError(t, n.Get(name).Err) })
 }
