@@ -20,8 +20,9 @@ const recordOverhead, promiseOverhead, certificateSize = 128, 64, 133
 const maxQuerySize = record.MaxValueSize + record.MaxNameSize + recordOverhead
 
 // selectQueryLimit returns the size limit for the queries of j to the range of prefix. Each query costs every member a commit.
+// The default upload limit says nothing about the uplink, so only a writer with a raised one sends large queries.
 func (j *writeJob) selectQueryLimit(prefix keyspace.Prefix) int {
-	if j.hasFastQuorum[prefix] && j.client.transport.GetUploadRate() >= transport.DefaultUploadLimit {
+	if j.hasFastQuorum[prefix] && j.client.transport.GetUploadRate() > transport.DefaultUploadLimit {
 		return message.MaxBatchSize
 	}
 	return maxQuerySize
@@ -91,6 +92,15 @@ func countFitting(records []*record.Record, prefix keyspace.Prefix, sizeLimit in
 		count, size = count+1, size+estimate(r)
 	}
 	return count, size
+}
+
+// splitIntoQueries divides records into parts that fit into maxQuerySize.
+func splitIntoQueries(records []*record.Record) (parts [][]*record.Record) {
+	for len(records) > 0 {
+		count, _ := countFitting(records, keyspace.Prefix{}, maxQuerySize, estimateSize)
+		parts, records = append(parts, records[:count]), records[count:]
+	}
+	return parts
 }
 
 // awaitRoute keeps the records that fit, so that no promise is built in vain.
@@ -195,7 +205,9 @@ func (b *batch) handleFailure(rejected *record.Record, result roundResult) {
 	case errors.Is(result.err, errSeveralQueries):
 		j.replaceBatch(b, nil, b.records[:index], b.records[index:])
 	case errors.Is(result.err, errContested) && len(b.records) > 1:
-		j.replaceBatch(b, nil, b.records[index:index+1], slices.Concat(b.records[:index], b.records[index+1:]))
+		// A vote names only one contested record, so each further one in a batch costs another round.
+		others := splitIntoQueries(slices.Concat(b.records[:index], b.records[index+1:]))
+		j.replaceBatch(b, nil, slices.Insert(others, 0, b.records[index:index+1])...)
 	case errors.Is(result.err, errEarlierEra):
 		b.dropRecord(rejected, result.explainError(rejected, j.options.isFresh, b.isPrepared))
 	default:

@@ -12,9 +12,11 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/record"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/serving/replica"
 	"pollen.example/pollen/internal/testnet/cluster/static"
 	"pollen.example/pollen/internal/testnet/slowtest"
+	"pollen.example/pollen/internal/testnet/virtual"
 )
 
 func TestWriteReachesAllMembersFromFewCopies(t *testing.T) {
@@ -171,16 +173,21 @@ func TestWriteResumesAfterPauseDespiteDeadMember(t *testing.T) {
 	require.Less(t, c.Now()-startedAt, 3*time.Second)
 }
 
-// Each query costs every member a commit. Large queries would time out in a group with the default upload limit.
+// Each query costs every member a commit. Large queries would time out in a group with the default upload limit,
+// and on the uplink of a writer with that limit, which may be much slower.
 func TestBulkWriteSharesQueriesAsFarAsTheUplinksOfAQuorumAllow(t *testing.T) {
 	slowtest.Skip(t)
 	const recordCount = 240
-	for fastCount, maxQueryCount := range map[int]int{0: 85, 21: 85, 64: 35} {
-		c := static.New(t)
+	const raisedLimit = 4 << 20
+	for _, test := range []struct{ fastCount, writerLimit, minQueryCount, maxQueryCount int }{
+		{0, raisedLimit, 60, 85}, {21, raisedLimit, 60, 85}, {64, transport.DefaultUploadLimit, 60, 85}, {64, raisedLimit, 1, 35},
+	} {
+		c, fastCount := static.New(t), test.fastCount
 		members := c.AddMembers(64)
 		writer := c.AddReader(c.StartGroup("*", 1, members))
+		writer.Endpoint.SetUploadLimit(test.writerLimit)
 		for _, member := range members[:fastCount] {
-			member.Endpoint.SetUploadLimit(4 << 20)
+			member.Endpoint.SetUploadLimit(raisedLimit)
 		}
 		var records []*record.Record
 		for index := range recordCount {
@@ -190,9 +197,34 @@ func TestBulkWriteSharesQueriesAsFarAsTheUplinksOfAQuorumAllow(t *testing.T) {
 		require.NoError(t, c.Write(writer, records...), "%d fast members", fastCount)
 		queryCount := int(static.CountSent(members, "vote_reply")) / len(members)
 		t.Logf("%d fast members: %d queries, %d datagrams, %s", fastCount, queryCount, static.CountDatagrams(c), c.Now()-startedAt)
-		require.LessOrEqual(t, queryCount, maxQueryCount, "%d fast members", fastCount)
+		require.GreaterOrEqual(t, queryCount, test.minQueryCount, "%d fast members", fastCount)
+		require.LessOrEqual(t, queryCount, test.maxQueryCount, "%d fast members", fastCount)
 		for _, r := range records {
 			require.GreaterOrEqual(t, static.CountHolders(members, r), 43)
 		}
+	}
+}
+
+// A vote names only one superseded record of a query.
+func TestSupersededRecordsDoNotStopTheOthersOfABulkWrite(t *testing.T) {
+	c := static.New(t)
+	members := c.AddMembers(7)
+	proof := c.StartGroup("*", 1, members)
+	var newer, republished, expected []*record.Record
+	for index := range 300 {
+		draft := record.Record{Name: fmt.Sprint("key", index), Sequence: 1, Value: make([]byte, 4000)}
+		republished = append(republished, c.Sign(draft))
+		if index%10 == 0 {
+			expected = append(expected, republished[index])
+		} else {
+			newer = append(newer, c.SignValue(draft.Name, 2))
+		}
+	}
+	require.NoError(t, c.Write(c.AddReader(proof), newer...))
+	writer := c.AddReader(proof)
+	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) { c.Deliver(250*time.Millisecond, packet) })
+	require.ErrorIs(t, c.Write(writer, republished...), lookup.ErrSuperseded)
+	for _, r := range expected {
+		require.GreaterOrEqual(t, static.CountHolders(members, r), 5, r.Name)
 	}
 }
