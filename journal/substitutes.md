@@ -51,7 +51,7 @@ The repeated partitions are `TestKnownBugRepeatedPartitionsLetSeveralAddressesPa
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | After a move to three servers, a group of 32 kept 25 members, and the loss of one server lost the majority | Substitutes stopped at the margin, which is one slot short of that | With at most three running addresses, each gets up to the fault limit. No two of them can then both be faulty within any assumption | `TestGroupOnThreeServersKeepsAMajorityAfterTheLossOfOne` |
-| After a takeover among six supervisors, an address whose peers all answered held 9 of 22 slots | The new signer did not know the addresses of members in other shards, although its sample had them | It takes unknown addresses from the sample | `TestMemberWithAnUnknownAddressCountsAgainstItsSampledAddress` |
+| After a takeover among six supervisors, an address whose peers all answered held 9 of 22 slots | The new signer did not know the addresses of members in other shards | It asks the suppliers for them with each sample. Taking them from the sample itself passed a unit test, and failed the rerun: a sample has only some peers of an address | `TestAddressGainsNoSlotsFromATakeoverAmongShardedSupervisors` |
 | An address hid its only member, and held 8 of 22 slots after a restart of the supervisor | Only addresses with several slots were stored | All are stored, which adds about 40 bytes for each member to each saved configuration of a public network | `TestAddressOfASingleMemberIsStored` |
 
 Each test fails without its fix. We did not raise the margin for all groups: one more substitute lets colluders with 5 slots reach 22 in a partition.

@@ -27,21 +27,6 @@ func TestMemberFromAReplacedListCountsAgainstItsListedAddress(t *testing.T) {
 	require.Equal(t, entry.GetSource(), g.memberSources[joining.ID])
 }
 
-// A member of another shard has no local registration, and the former signer has listed it.
-func TestMemberWithAnUnknownAddressCountsAgainstItsSampledAddress(t *testing.T) {
-	_, s := startLargeRing(t, 0)
-	g, member := s.groups[0], &ring.Contact{ID: identity.ID{0xff, 1}}
-	next := *g.config()
-	next.Epoch, next.Members = next.Epoch+1, []ring.Member{member.ToMember()}
-	s.storeProof(&ring.Proof{Base: &next})
-	entry, err := s.registry.Register(ring.Contact{ID: identity.ID{0xff, 2}}, makePublicAddress(1), s.env.Now())
-	require.NoError(t, err)
-	drawn := []admission.Candidate{{Contact: entry.Contact, Source: entry.GetSource()}, {Contact: member, Source: entry.GetSource()}}
-	var selected []admission.Candidate
-	s.applyQuota(g, drawn, len(drawn), func(regular, _ []admission.Candidate, _ []admission.Substitute) { selected = regular })
-	require.Equal(t, drawn[1:], selected)
-}
-
 func TestAddressOfASingleMemberIsStored(t *testing.T) {
 	_, s := startLargeRing(t, 0)
 	g := s.groups[0]

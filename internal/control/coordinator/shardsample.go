@@ -71,6 +71,9 @@ func (s *Supervisor) drawForGroup(g *group, count int, purpose message.SamplePur
 		draw.maxPeersPerAddress = s.countRequiredSlots(g)
 		if g != nil {
 			draw.maxPeersPerAddress = s.newQuota(g).CountUsablePeers(plan.counts.Weight) + sparePeersPerAddress
+			if s.network.IsSharded() {
+				draw.memberIDs = g.listMembersWithoutSource()
+			}
 		}
 	}
 	draw.startRound()
@@ -83,8 +86,9 @@ type shardDraw struct {
 	plan    supply
 	count   int
 	purpose message.SamplePurpose
-	// maxPeersPerAddress is that of each request.
+	// maxPeersPerAddress and memberIDs are those of each request.
 	maxPeersPerAddress int
+	memberIDs          []identity.ID
 	onDone             func(sample)
 	roundCount         int
 	// drawn holds the distinct peers that have answered, and drawnWeight the number of their addresses.
@@ -119,7 +123,7 @@ func (d *shardDraw) startRound() {
 			pendingCount++
 			request := &message.SampleRequest{
 				ID: d.env.Random().Uint64(), Layout: d.plan.layout, Purpose: d.purpose, Shards: shards, Horizon: horizon,
-				MaxPeersPerAddress: uint16(d.maxPeersPerAddress),
+				MaxPeersPerAddress: uint16(d.maxPeersPerAddress), MemberIDs: d.memberIDs,
 			}
 			d.requestSample(d.network.GetSupervisor(index), request, finishOne)
 		}
@@ -155,6 +159,9 @@ func (d *shardDraw) finishRound(replies []*message.SampleReply) {
 			// The sample would lack whole shards.
 			d.onDone(sample{})
 			return
+		}
+		if d.group != nil {
+			d.group.completeMemberSources(d.memberIDs, reply.MemberSources)
 		}
 		for index, peer := range reply.Peers {
 			candidate := admission.Candidate{Contact: peer.Contact}
@@ -231,6 +238,9 @@ func (s *Supervisor) supplySample(request *message.SampleRequest, onDone func(*m
 		return
 	}
 	reply := &message.SampleReply{Horizon: request.Horizon}
+	for _, id := range request.MemberIDs {
+		reply.MemberSources = append(reply.MemberSources, s.findSource(id, nil))
+	}
 	arrivals := s.registry.DrawArrivals(request.Shards, request.Horizon, s.env.Random(), s.env.Now())
 	isLimited := request.MaxPeersPerAddress > 0
 	if isLimited {

@@ -109,16 +109,21 @@ func (s *Supervisor) restoreMemberSources(g *group) error {
 	return err
 }
 
-// completeMemberSources sets the unknown addresses of the members of g, which may be nil, to those in drawn. The local registry
-// lacks the members of other shards.
-func (s *Supervisor) completeMemberSources(g *group, drawn []admission.Candidate) {
-	if g == nil || !s.hasPublicPeers() {
-		return
+// listMembersWithoutSource returns the members of g whose address is unknown. After a takeover, those of other shards are.
+func (g *group) listMembersWithoutSource() (ids []identity.ID) {
+	for _, member := range g.config().Members {
+		if g.memberSources[member.ID] == 0 {
+			ids = append(ids, member.ID)
+		}
 	}
-	g.memberSources = s.findMemberSources(g.config(), table{g})
-	for _, peer := range drawn {
-		if source, isMember := g.memberSources[peer.Contact.ID]; isMember && source == 0 {
-			g.memberSources[peer.Contact.ID] = peer.Source
+	return ids
+}
+
+// completeMemberSources sets the unknown addresses of those of ids that are still members of g to sources, which a supplier has sent.
+func (g *group) completeMemberSources(ids []identity.ID, sources []admission.Source) {
+	for index, source := range sources[:min(len(sources), len(ids))] {
+		if known, isMember := g.memberSources[ids[index]]; isMember && known == 0 {
+			g.memberSources[ids[index]] = source
 		}
 	}
 }
@@ -150,11 +155,9 @@ func (s *Supervisor) countRequiredSlots(g *group) int {
 
 // applyQuota passes up to maxCount of drawn, within the limits of each address for the group g, and its spares and substitutes to onDone.
 func (s *Supervisor) applyQuota(g *group, drawn []admission.Candidate, maxCount int, onDone func(selected, spares []admission.Candidate, substitutes []admission.Substitute)) {
-	s.completeMemberSources(g, drawn)
 	hidden := s.newQuota(g).ListHiddenMembers(drawn)
 	s.findSilentPeers(admission.ListContacts(hidden), func(silent map[identity.ID]bool) {
 		// The group may have changed meanwhile.
-		s.completeMemberSources(g, drawn)
 		running := slices.DeleteFunc(hidden, func(member admission.Candidate) bool {
 			return silent[member.Contact.ID] || g.config().FindSlot(member.Contact.ID) < 0
 		})

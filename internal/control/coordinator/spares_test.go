@@ -168,3 +168,23 @@ func TestKnownBugAddressThatHidesItsMembersGainsSlotsFromARestoredSupervisor(t *
 	backup := c.SupervisorDisk.Snapshot()
 	knownbug.ExpectMiss(t, "slots of the address", countSlotsAfterRestarts(c, func() { c.RestoreSupervisor(backup) }), 7, 10)
 }
+
+// The next signer has neither listed nor registered the members of other shards, and its sample has only some peers of an address.
+func TestAddressGainsNoSlotsFromATakeoverAmongShardedSupervisors(t *testing.T) {
+	n := supervisedNetwork{startPublicRing(t, cluster.Options{PeerCount: 22, GroupSize: 22, SupervisorCount: 6, RootKey: cluster.RootKey.ID()})}
+	homes := slices.Clone(n.Peers)
+	carrierPeers := addPeersOnOneAddress(n.Cluster, 30)
+	n.RunFor(3 * time.Minute)
+	for _, home := range homes[10:] {
+		n.StopPeers([]*cluster.Peer{home})
+		n.RunFor(15 * time.Second)
+	}
+	for _, index := range n.rankSigners()[:2] {
+		n.getHost(index).Kill()
+		n.RunFor(3 * time.Minute)
+	}
+	for _, status := range homes[0].Groups.Statuses() {
+		require.LessOrEqual(t, cluster.CountMembers(status.Config, carrierPeers), 7)
+	}
+	require.NotEmpty(t, homes[0].Groups.Statuses())
+}

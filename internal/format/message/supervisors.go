@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"pollen.example/pollen/internal/format/admission"
+	"pollen.example/pollen/internal/format/identity"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/format/wire"
 )
@@ -69,6 +70,8 @@ type SampleRequest struct {
 	Horizon float64
 	// MaxPeersPerAddress is zero in a closed network. Otherwise the reply has Sources, and counts addresses in DrawnCount.
 	MaxPeersPerAddress uint16
+	// MemberIDs are the members of the group whose address the sender does not know.
+	MemberIDs []identity.ID
 }
 
 // Code implements wire.Value.
@@ -80,6 +83,7 @@ func (m *SampleRequest) Code(c *wire.Codec) {
 	codeArrivalTime(c, &m.Horizon)
 	if c.HasMore() {
 		wire.Uint(c, &m.MaxPeersPerAddress)
+		wire.Slice(c, &m.MemberIDs, ring.MaxGroupSize)
 	}
 }
 
@@ -105,6 +109,8 @@ type SampleReply struct {
 	DrawnCount uint16
 	// Sources is empty, or holds the registered address of each of Peers.
 	Sources []admission.Source
+	// MemberSources holds the registered address of each of SampleRequest.MemberIDs, or zero.
+	MemberSources []admission.Source
 }
 
 // Code implements wire.Value.
@@ -115,6 +121,7 @@ func (m *SampleReply) Code(c *wire.Codec) {
 	wire.Uint(c, &m.DrawnCount)
 	if c.HasMore() {
 		wire.SliceFunc(c, &m.Sources, ring.MaxCandidates, wire.Uint[admission.Source])
+		wire.SliceFunc(c, &m.MemberSources, ring.MaxGroupSize, wire.Uint[admission.Source])
 	}
 }
 
