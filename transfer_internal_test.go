@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pollen.example/pollen/internal/host/daemon"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 func TestChunkWindowFollowsTheLink(t *testing.T) {
@@ -124,5 +125,20 @@ func TestHandlersThatOutlastTheTimeoutDrainAnInbox(t *testing.T) {
 		}
 		require.ElementsMatch(t, []EntryID{{1}, {2}, {3}}, handled)
 		require.Zero(t, progress.handled.Len())
+	})
+}
+
+func TestKnownBugCancelledReceiveAcknowledgesNoEarlierEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		progress, entries := inboxProgress{handled: daemon.NewHandledEntries()}, []Entry{{ID: EntryID{1}}, {ID: EntryID{2}}, {ID: EntryID{3}}}
+		for range 2 {
+			ctx, cancel := context.WithCancel(t.Context())
+			handle := func(Entry) error {
+				cancel()
+				return nil
+			}
+			require.ErrorIs(t, progress.resumeEntries(ctx, entries, handle, func([]EntryID) error { return ctx.Err() }), context.Canceled)
+		}
+		knownbug.ExpectMiss(t, "unacknowledged entries", progress.handled.Len(), 1, 2)
 	})
 }
