@@ -76,7 +76,8 @@ a leader took many overdue members for dead, and repeated no query to them, or t
 | Only if no reply was late | 3,880 | 5,830 |
 | **If at most a quarter were late** | 3,350 | 4,800 |
 
-The rule was chosen on these seeds.
+The rule was chosen on these seeds. It then tripled the datagrams of a read in a half-dead group (`TestUnavailableReadCostsAtMostTwoReads`), so it now also needs replies from most of the queried members.
+We did not repeat the twelve seeds after that. The test of logins has a p99 of 4,070 ms.
 
 ## Costs and limits
 
