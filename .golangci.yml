@@ -40,6 +40,7 @@ linters:
             - "!**/internal/testnet/**"
             - "!**/cmd/pollen-testnet/**"
             - "!**/bench/**"
+            - "!**/scripts/machine-time/**"
           deny:
             - pkg: pollen.example/pollen/internal/testnet
               desc: the product contains no attacker or emulation code
