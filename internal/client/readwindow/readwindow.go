@@ -7,6 +7,7 @@ import (
 	"pollen.example/pollen/internal/base/env"
 	"pollen.example/pollen/internal/base/lru"
 	"pollen.example/pollen/internal/format/keyspace"
+	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/routing"
 	"pollen.example/pollen/internal/network/rpc"
 )
@@ -47,16 +48,23 @@ func (s *Set) openRange(route *routing.Route) *rangeWindows {
 		s.ranges.Add(route.Config.Prefix, windows)
 	}
 	if windows.route != nil && route.Config.Supersedes(windows.route.Config.Ref) {
-		// The failed rounds were those of other members, and may have come from the outage that this configuration ends.
-		windows.reads.endPause()
-		windows.writes.endPause()
 		windows.unanswered = 0
+		if endsOutage(windows.route.Config, route.Config) {
+			windows.reads.endPause()
+			windows.writes.endPause()
+		}
 	}
 	windows.route = route
 	return windows
 }
 
-// NoteRoute ends the pauses in the range of the newest route of key, if its configuration has changed since they began.
+// endsOutage reports whether the rounds in previous may have failed for lack of a quorum that next restores. An ordinary
+// change keeps the members and their overload, and all clients learn it at the same time.
+func endsOutage(previous, next *ring.Config) bool {
+	return next.Generation != previous.Generation || previous.ListAbsentFrom(next).Count() > previous.FaultLimit()
+}
+
+// NoteRoute ends the pauses in the range of the newest route of key, if its configuration ends an outage.
 func (s *Set) NoteRoute(key keyspace.Key) {
 	if route := s.router.FindRoute(key); route != nil {
 		s.openRange(route)

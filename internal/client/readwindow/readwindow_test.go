@@ -96,3 +96,37 @@ func TestPausingWindowPingsADeadMonitorOnce(t *testing.T) {
 		require.LessOrEqual(t, transport.counts[p.Endpoint.Self()], 1)
 	}
 }
+
+func TestOnlyAConfigurationThatEndsAnOutageEndsThePause(t *testing.T) {
+	for name, test := range map[string]struct {
+		replacedCount int
+		generation    uint64
+		isPausing     bool
+	}{
+		"ordinary change":       {5, 0, true},
+		"over f members differ": {6, 0, false},
+		"recovery":              {1, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := static.New(t)
+			members := c.AddMembers(16 + test.replacedCount)
+			reader := c.AddReader(c.StartGroup("*", 1, members[:16]))
+			for _, p := range members {
+				p.SetReceiveDelay(100 * time.Millisecond)
+			}
+			windows := readwindow.NewSet(reader.Host, pingCountingTransport{reader.Endpoint, map[identity.ID]int{}}, reader.Router)
+			for range 10 {
+				var permits readwindow.Permits
+				windows.Acquire(&permits, keyspace.Key{}, time.Hour, func() {})
+				c.RunFor(3 * time.Second)
+				permits.ReportCongestion()
+				permits.Release(false)
+			}
+			require.True(t, windows.IsSaturated(reader.Router.FindRoute(keyspace.Key{})))
+			reader.Router.Add(c.Certify("*", 2, members[test.replacedCount:], func(config *ring.Config) { config.Generation = test.generation }))
+			route := reader.Router.FindRoute(keyspace.Key{})
+			require.EqualValues(t, 2, route.Config.Epoch)
+			require.Equal(t, test.isPausing, windows.IsSaturated(route))
+		})
+	}
+}
