@@ -77,12 +77,8 @@ func TestLateMemberVotesOnlyWithEnoughSources(t *testing.T) {
 	}
 }
 
-func TestMembersRetireOnlyAfterTheTakeoversThatCloselyFollowTheQuorum(t *testing.T) {
-	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
-	n.RunFor(time.Minute)
-	previous := n.WaitUntilHealthy(time.Second)[0]
-	members := n.listMembersForLateTakeover(previous)
-	late := members[1]
+// delayTakeovers delays the takeover of late by 9 s, and all others by 8 s.
+func (n *testNetwork) delayTakeovers(late *testPeer) {
 	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
 		_, isCheckpoint := m.(*message.Checkpoint)
 		return isCheckpoint
@@ -98,9 +94,39 @@ func TestMembersRetireOnlyAfterTheTakeoversThatCloselyFollowTheQuorum(t *testing
 		}
 		return 8 * time.Second
 	}
+}
+
+func TestMembersRetireOnlyAfterTheTakeoversThatCloselyFollowTheQuorum(t *testing.T) {
+	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
+	n.RunFor(time.Minute)
+	previous := n.WaitUntilHealthy(time.Second)[0]
+	members := n.listMembersForLateTakeover(previous)
+	late := members[1]
+	n.delayTakeovers(late)
 	members[0].Leave()
 	require.True(t, n.RunUntil(time.Minute, func() bool { return n.HasMembership(func(status group.Status) bool { return status.Retired }) }))
 	require.True(t, slices.ContainsFunc(late.Groups.Statuses(), func(status group.Status) bool { return status.Config.Epoch > previous.Epoch && status.Ready }))
+}
+
+func TestMembersRetireAtOnceIfTheirQuorumIsAtRisk(t *testing.T) {
+	n := startNetwork(t, 20, 16, 0, cluster.DisableRotation)
+	n.RunFor(time.Minute)
+	previous := n.WaitUntilHealthy(time.Second)[0]
+	members := n.ListMembers(previous)
+	n.delayTakeovers(nil)
+	for _, member := range members[:4] {
+		member.Leave()
+	}
+	require.True(t, n.RunUntil(time.Minute, func() bool {
+		readyCount := 0
+		for _, member := range members[4:] {
+			if slices.ContainsFunc(member.Groups.Statuses(), func(status group.Status) bool { return status.Config.Epoch > previous.Epoch && status.Ready }) {
+				readyCount++
+			}
+		}
+		return readyCount >= previous.Quorum()
+	}))
+	require.True(t, n.RunUntil(time.Second, func() bool { return n.HasMembership(func(status group.Status) bool { return status.Retired }) }))
 }
 
 func TestMemberThatSignedARootIsFrozenAfterACrash(t *testing.T) {
