@@ -10,7 +10,7 @@ Two things kept the pause after its cause had gone:
 1. Only a pong ends a pause early, and the window pinged a random monitor every 2 s. With a third of them dead, five pings in a row went unanswered.
 2. A new configuration did not end it. The waiting reads started one for each pause.
 
-**Fix.** The window skips monitors that have not answered its ping, but never more than half of them, so that a colluder cannot become the only source. A newer configuration of the range ends the pauses. The capacity still grows from one.
+**Fix.** The window skips monitors that have not answered its ping, but never more than half of them, so that a colluder cannot become the only source. A newer configuration of the range ends the pauses, [later only if it ends an outage](epoch-ended-the-pauses-of-clients.md). The capacity still grows from one.
 
 **Cost.** An overloaded group meets one early round from each pausing client after a reconfiguration.
 
