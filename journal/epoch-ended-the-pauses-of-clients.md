@@ -21,7 +21,7 @@ The margin is the fewest running members of the active configuration, as a mean 
 | With the first fix | 24 | 2 | 10.1 | 11.5% |
 | **With both** | 48 | 2 | 10.7 | 12.1% |
 
-The fixes were chosen on the first 24 of these seeds.
+The fixes were chosen on the first 24 of these seeds. On 96 further seeds, ee4d0d63 and b2d7e036 each lost writes on 2, with margins of 10.6 and 10.7.
 
 **Wrong guesses,** each on 24 seeds of b79c8201, where 2 lose writes and the margin is 9.7:
 
