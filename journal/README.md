@@ -337,6 +337,9 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [After a move, CreateInbox timed out on an inbox with a backlog](create-inbox-with-a-backlog.md)
 - [An export from directories claimed more than it had](incomplete-export-of-directories.md)
 - [Concurrent deletions hid a blob](coalesced-deletions-hide-a-blob.md)
+- [Dead members slowed the confirmation of a restored supervisor](slow-confirmation.md)
+- [Each epoch ended the pauses of an overloaded group's clients](epoch-ended-the-pauses-of-clients.md)
+- [Larger batches made some bulk writes fail](bulk-write-regressions.md)
 - [Members with full disks passed for gone](reset-full-disks.md)
 - [Notifications amplified towards the relays that a subscriber names](notifications-amplify.md)
 - [One `CreateInbox` took effect twice](create-inbox-applied-twice.md)

@@ -184,7 +184,7 @@ Each machine logs the p99 of its own operations, writes included, for every 30 s
 | 20 to 30 | 38; 51 | 70; 79 | 15; 49 |
 | Over 30 | 46; 27 | 84; 91 | 23; 63 |
 
-### What stands in the way now
+### What stood in the way then
 
 1. **A tenth of the machines is saturated even when calm,** because the host and the tunnel take two thirds of its core. The calm tail is that of the clients on those machines. We looked at two machines with lookups that had no result; they were 95% and 99% busy throughout the storm.
 2. **A datagram costs more in a large cluster.** The machines' network takes 23% of a core for 580 datagrams a second, against 12% for 690 among [20 machines](ladder.md). That is one reason why small rings predict nothing.
@@ -200,7 +200,84 @@ Is the wait there or in the scheduler, which signal of a process shows it, and w
 
 The question for a second short run, with 6,750 peers on 136 machines: do the changes that followed stall a handoff or a login on real machines, as the study's throttle did? That must be known before the run at full size.
 
-## 50,000 peers
+Both had 70 s of calm and 345 s of the storm at its full rate, with seed 7301. They took 77 and 31 core-hours. The hosts withheld only 2 to 4%, and the sizes differ, so **the columns show no gain by themselves**.
+
+| | [13,500 peers, ee4d0d63](../reports/full-size/13500-ee4d0d63.json) | [6,750 peers, 580a9d90](../reports/full-size/6750-580a9d90.json) |
+|---|--:|--:|
+| p99: calm; storm; last minute, ms | 961; 1,170; 1,570 | 836; 1,010; 1,120 |
+| Failed lookups | 59, all of one login | 0 |
+| Logins among the storm's lookups over 1.5 s, % | 49 | 54 |
+| Datagrams per peer-second: first; last minute | 11.5; 21.8 | 14.1; 21.3 |
+| Write freezes, p99, ms | 1,550 | 1,310 |
+
+The second run's calm machines were 36% busy, where reads no longer pool fully. That is what its first minute pays for the faster median of idle machines.
+
+**The queue is not in the network stack.** `scripts/machine-time` now sends a probe through it each second. Up to 99% utilization, the probes' p99 was at most 127 ms, and about equal to the delay of the prober's own timer.
+The tunnel runs with nine times the weight of a peer, where the model gave it one turn like any other. So a light process gets the time that it needs, and a heavy one, such as a login, gets what the machine has left.
+That turned the work from queues to the processor time of bursts. The simulator's `--rented-cores` keeps its pessimistic stack, and has gained `--stolen-time`.
+
+**We merged the study's saturation signal (cb012236), and removed it again.** It counts two slow replies above 92% utilization as a queue. In three simulated storms of 400 peers at `--cpu-slowdown 1.4`, it changed the p99 from 3,100, 5,840 and 1,860 ms
+to 3,160, 7,270 and 2,950, and the failed lookups from 0.15, 0.29 and 0% to 0.01, 0.42 and 0.01%. So it gained nothing even in the model that has such a queue. Admission still reads only the socket's wait, which on these machines is the whole queue.
+
+## After the work on saturated machines
 
 The question for the run with 50,000 peers on 1,000 machines and the unchanged `peak_and_storm.toml`: does the storm now keep the 2 s promise at full size? Both short runs drew fast machines and ended halfway through the storm,
 and their most popular key had a quarter of the load or less. No smaller cluster has 512 groups, or machines that rarely exchange a packet.
+
+**1,000 machines were refused again, and 500 was the limit.** So the fifth run has 25,000 peers, with the whole scenario, seeded stores and seed 9127, on which nothing was tuned. It took 301 core-hours.
+The product is that of dc38545d, with the changes to [reads](reads-on-saturated-machines.md), [copies](copies-on-saturated-machines.md), [silent peers](silent-peers.md), [logins](logins-on-busy-machines.md), [popular keys](popular-keys-in-a-storm.md)
+and [writes](write-cost.md), whose entries give each one's own gain. The fixes of what model testers then found in them came after this run.
+
+**The storm's p99 is under 2 s, but its worst minute is not, and the run failed** on 98 lookups without a result ([report](../reports/full-size/25000-dc38545d.json)). No answer was wrong, no write was lost, and no range needed a recovery.
+**Part of the gain is the machines':** they check a signature in 90 µs instead of 82, but the host withheld 6 to 7% of a core instead of 11%, and 13 to 19% instead of 28 to 32% on the busiest tenth.
+The fourth run also had a shorter calm phase. Single runs on different machines cannot separate these causes.
+
+| | Fourth run | Fifth run | Target |
+|---|--:|--:|--:|
+| Storm p99: whole; worst minute, ms | 3,090; a timeout | **1,510; 2,040** | 1,500; under 2,000 |
+| Calm p50; p99, ms | 533; 1,720 | 550; **1,110** | ; 1,000 |
+| First lookup of a process, p99, ms | 3,620 | 1,460 | Under 2,000 |
+| Lookups without a result; all failed ones | 327; 5,462 | **98**; 235 | 0 |
+| Popular keys: p99 of the worst minute, ms | A timeout | 1,780 | |
+| Writes saved, % | 99.72 | 99.95 | 99.9 |
+| Datagrams per peer-second, worst minute | 28 | **24** | 20 |
+| The same with a third of 130 machines cut off | 44 | Not run; **40** [in a simulation](silent-peers.md) that had 43 | 24 |
+
+[The alternating runs](../reports/alternating.md) have the two targets for 1,600 peers.
+
+| Phase | Limit, s | 50%; 90%; last machine, s | Peers computing | Peers sending and writing | Network and runner | Stolen | Awaiting the disk | Idle, and for what | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|---|---|
+| Genesis | 90 | 115; 116; 120 | 5 | 4 | 18 | 7 | 0 | 64: the schedule of starts | More work: a quarter more datagrams |
+| Seeding | | 50; 69; 105 | 38 | 10 | 21 | 8 | 0 | 22: other machines | No idle time, and more of it withheld |
+| Calm, 150 to 300 s | | | 16 | 6 | 23 | 6 | 1 | 49: no work | |
+| Its busiest tenth | | | 16 | 4 | **42** | 16 | 0 | 22 | Slower machines: they send a quarter fewer datagrams |
+| Storm, 900 to 1,050 s | | | 22 | 7 | 26 | 7 | 1 | 39: no work | |
+| Its busiest tenth | | | 22 | 6 | **38** | 19 | 0 | 15 | The same, with a third fewer |
+| Audit | 12 | 98; 105; 116 | 10 | 3 | 18 | 7 | 0 | 61: three lookups at a time | Slower machines: 16% withheld |
+
+| Traced lookups, ms | Limit | Measured | Awaiting the client's process | Read window and route | First attempt | Retries | Logins among them, % |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Typical | 159 | 605 | 23 | 1 | 581 | 0 | 0 |
+| Slowest 1%, mean | 218 | 2,080 | 113 | 183 | 1,616 | 168 | 45 |
+
+From the supervisor's outage on, by the utilization of the client's machine in those 10 s. A probe is the first echo from two other machines, and includes one timer delay.
+
+| Busy, % | Share of the lookups, % | Of these, over 2 s, % | Network queue: probes' p50; p99, ms | Timer delay, p99, ms |
+|---|--:|--:|--:|--:|
+| Under 60 | 55 | 0.2 | 2; 9 | 5 |
+| 60 to 80 | 35 | 0.5 | 2; 20 to 31 | 17 to 30 |
+| 80 to 90 | 8.5 | 0.9 | 3; 58 | 64 |
+| 90 to 99 | 1.4 | 3.3 | 7 to 11; 161 to 246 | 175 to 317 |
+| Over 99 | 0.03 | 26 | 18; 1,002 | 506 |
+
+### What stands in the way now
+
+Saturated machines no longer decide the tail: those over 90% had 13% of the 10,175 lookups that took over 2 s in the storm.
+
+1. **Logins had 52% of them,** from 254 processes. A key costs its client [at least 3.8 ms](logins-on-busy-machines.md) while no supervisor runs, and a login gets only the idle rest of its core. Less needs another form of votes or proofs.
+2. **Rows of the directory age in a storm.** In 141 of the 323 traces of other such lookups, no entry had supplied anything after 1.2 s. In those that we read, the client asked five entries in vain, and sought a referral only at its timeout, after 1.5 to 2.4 s.
+   The traces do not say whether those entries were dead, colluding or shedding. An earlier referral is the next thing to try, and was not built.
+3. **Copies are near their floor** of [about 6 datagrams](copies-on-saturated-machines.md), and take 7.6 with their summaries. Reads take 9.3, of which aggregators now have about 1. A longer hold [saves under 1](reads-on-saturated-machines.md), and worsens the p99. We know no way to 20.
+4. **All 98 lookups without a result were on one machine,** whose host withheld 51 to 68% of its core for 70 s of the calm phase. Its 50 peers together got 7 to 14% of a core in the worst 50 s, and reported their timeouts late. No work that a peer can shed explains that.
+5. **A typical lookup takes 3.8 times its limit,** for the hold and the hop to the leader, as in the second run.
+6. **One write freeze in a hundred lasts over 12 s,** as before. We did not trace those.
