@@ -18,6 +18,7 @@ func TestReportDescribesTheMembersOfAnUnreadableRange(t *testing.T) {
 	loaded, err := scenario.Load("testdata/small.toml")
 	require.NoError(t, err)
 	loaded.Attack, loaded.Duration, loaded.Expect.AuditTimeout = scenario.Attack{}, 20*time.Second, 20*time.Second
+	loaded.Pollen.ListInterval = time.Hour // No rotation changes the members between their selection and their crash.
 	loaded.Events = []scenario.Event{{
 		Kind: scenario.EventStorm, At: 19 * time.Second, Select: scenario.SelectGroup, MemberCount: 10, Departure: scenario.Departure{CrashShare: 1},
 	}}
@@ -26,7 +27,13 @@ func TestReportDescribesTheMembersOfAnUnreadableRange(t *testing.T) {
 	require.Positive(t, report.Check.LostWrites)
 
 	require.NotEmpty(t, report.Incidents)
+	// The other group shares some of the crashed peers, and can stop too.
 	incident := report.Incidents[0]
+	for _, other := range report.Incidents {
+		if len(other.Members) < len(incident.Members) {
+			incident = other
+		}
+	}
 	require.NotEmpty(t, incident.UnreadableKeys)
 	for _, key := range incident.UnreadableKeys {
 		require.Contains(t, key.Error, "unavailable")
