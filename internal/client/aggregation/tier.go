@@ -13,6 +13,10 @@ import (
 const (
 	// rootGroupCount groups hold the roots. One root serves about six leaves.
 	rootGroupCount = 4
+	// maxLeafGroupCount groups hold the leaves.
+	maxLeafGroupCount = 24
+	// GroupCount groups hold all aggregators of a key.
+	GroupCount = rootGroupCount + maxLeafGroupCount
 	// readRatePerGroup is the number of reads a second at one entry for which its hints name the leaves of one more group.
 	readRatePerGroup = 8
 	// maxAggregatorDraws limits the draws for one sample.
@@ -21,7 +25,7 @@ const (
 
 // readerGroupCounts holds the number of groups whose monitors serve the readers of each tier. Every root that is in use costs the
 // members three signed votes a second, so readers share few. The inner leaves leave the roots some capacity.
-var readerGroupCounts = [...]uint64{message.TierRoot: 1, message.TierInnerLeaf: 4, message.TierLeaf: 24}
+var readerGroupCounts = [...]uint64{message.TierRoot: 1, message.TierInnerLeaf: 4, message.TierLeaf: maxLeafGroupCount}
 
 // pool holds the aggregators of key in one tier: the monitors of groupCount consecutive groups, from a position that key selects.
 type pool struct {
@@ -40,12 +44,26 @@ func (p pool) drawGroupKey() keyspace.Key {
 	if keyGroup.Length == 0 {
 		return p.key
 	}
-	index := uint64(binary.BigEndian.Uint32(p.key[8:])) + p.client.env.Random().Uint64N(p.groupCount)
+	index := p.client.env.Random().Uint64N(p.groupCount)
 	if p.tier != message.TierRoot {
 		index += rootGroupCount
 	}
-	distance := 1 + index%(1<<keyGroup.Length-1)
-	return keyspace.Prefix{Bits: keyGroup.Bits + distance<<(keyspace.MaxPrefixLength-keyGroup.Length)}.FirstKey()
+	return findGroup(p.key, keyGroup, index).FirstKey()
+}
+
+// findGroup returns the group with index among those that aggregate key. keyGroup holds key, and is not the whole ring.
+func findGroup(key keyspace.Key, keyGroup keyspace.Prefix, index uint64) keyspace.Prefix {
+	distance := 1 + (uint64(binary.BigEndian.Uint32(key[8:]))+index)%(1<<keyGroup.Length-1)
+	keyGroup.Bits += distance << (keyspace.MaxPrefixLength - keyGroup.Length)
+	return keyGroup
+}
+
+// ListGroups returns the other groups that can aggregate key, in a ring whose groups have the depth of keyGroup.
+func ListGroups(key keyspace.Key, keyGroup keyspace.Prefix) (groups []keyspace.Prefix) {
+	for index := range min(GroupCount, uint64(1)<<keyGroup.Length-1) {
+		groups = append(groups, findGroup(key, keyGroup, index))
+	}
+	return groups
 }
 
 // sampleAggregators returns up to count distinct random aggregators from the directory. Only in a small pool does it

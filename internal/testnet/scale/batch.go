@@ -15,8 +15,8 @@ import (
 
 // batchResult holds the measurements of sampled groups that ran together.
 type batchResult struct {
-	measured, first, login *tally
-	messages               report.TrafficByName
+	measured, hot, first, login *tally
+	messages                    report.TrafficByName
 	// busiestUploads has one value for each group, and loginMappings one for each login behind NAT.
 	busiestUploads, loginMappings []float64
 	// cpuPercents has one value for each core.
@@ -24,11 +24,12 @@ type batchResult struct {
 }
 
 func newBatchResult() *batchResult {
-	return &batchResult{measured: newTally(), first: newTally(), login: newTally()}
+	return &batchResult{measured: newTally(), hot: newTally(), first: newTally(), login: newTally()}
 }
 
 func (b *batchResult) merge(other *batchResult) {
 	b.measured.mergeLatencies(other.measured)
+	b.hot.mergeLatencies(other.hot)
 	b.first.mergeLatencies(other.first)
 	b.login.mergeLatencies(other.login)
 	b.messages.Merge(other.messages)
@@ -83,6 +84,7 @@ func runBatch(ctx context.Context, loaded *scenario.Scenario, options RateOption
 	s.startCharging(options.MachineOptions, options.computeLoadDuration())
 	s.runFor(options.Warmup)
 	for _, p := range w.crashingMembers {
+		p.ensureRunning()
 		p.host.Suspend()
 	}
 	if options.Duration > 0 {

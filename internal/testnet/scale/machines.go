@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pollen.example/pollen/internal/client/aggregation"
 	"pollen.example/pollen/internal/testnet/link"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -58,7 +59,11 @@ func (s *study) createCores(options RateOptions) {
 		return
 	}
 	peersPerGroup := float64(cmp.Or(options.Peers, s.network.GroupSize*options.Groups)) / float64(options.Groups)
-	for range max(1, int(math.Round(float64(options.Samples)*peersPerGroup/float64(options.PeersPerCore)))) {
+	groupCount := options.Samples
+	if options.HotRate > 0 {
+		groupCount += aggregation.GroupCount
+	}
+	for range max(1, int(math.Round(float64(groupCount)*peersPerGroup/float64(options.PeersPerCore)))) {
 		s.cores = append(s.cores, s.clock.AddCore())
 	}
 }

@@ -35,6 +35,8 @@ type RateOptions struct {
 	Rate     float64       `json:"lookups_per_group_s"`
 	Warmup   time.Duration `json:"warmup_ns"`
 	Duration time.Duration `json:"duration_ns"`
+	// HotRate is in further lookups per second, of one key. It needs a single sample.
+	HotRate float64 `json:"hot_key_lookups_s,omitempty"`
 	// CachedShare is the share of the clients that hold a route to their key, of up to routing.RouteRefreshInterval.
 	CachedShare float64 `json:"cached_share"`
 	// CrashShare of the honest members stop after the warm-up, and keep their slots.
@@ -59,6 +61,8 @@ func (o RateOptions) validate() error {
 		return fmt.Errorf("samples is %d, expected 1 to the %d groups", o.Samples, o.Groups)
 	case math.IsNaN(o.Rate) || o.Rate <= 0:
 		return fmt.Errorf("rate is %v, expected above 0", o.Rate)
+	case math.IsNaN(o.HotRate) || o.HotRate < 0 || o.HotRate > 0 && (o.Samples != 1 || o.Logins > 0):
+		return fmt.Errorf("the hot key's rate is %v with %d samples and %d logins, expected 0, or more with 1 sample and no login", o.HotRate, o.Samples, o.Logins)
 	case !isShare(o.CachedShare) || !isShare(o.CrashShare) || !isShare(o.CongestedShare):
 		return fmt.Errorf("the cached, crashed and congested shares are %v, %v and %v, expected 0 to 1",
 			o.CachedShare, o.CrashShare, o.CongestedShare)
@@ -75,7 +79,7 @@ func (o RateOptions) validate() error {
 // checkBatchSize limits the memory of the batch o.
 func (o RateOptions) checkBatchSize() error {
 	duration := o.computeLoadDuration()
-	if clientCount := o.Rate * float64(o.Samples) * duration.Seconds(); clientCount > maxBatchClients {
+	if clientCount := (o.Rate*float64(o.Samples) + o.HotRate) * duration.Seconds(); clientCount > maxBatchClients {
 		return fmt.Errorf("%d groups at rate %v for %v need %.0f clients, limit is %d",
 			o.Samples, o.Rate, duration, clientCount, maxBatchClients)
 	}
@@ -116,6 +120,8 @@ type RateResult struct {
 	Lookups  Lookups         `json:"lookups"`
 	Messages map[string]Cost `json:"messages_per_lookup"`
 	Entries  EntryQuality    `json:"entries"`
+	// Hot covers the lookups of HotRate, and is nil without them. The cost of Lookups is then the mean of both.
+	Hot *report.Latency `json:"hot_key_lookups,omitempty"`
 	// BusiestUpload has one sample for each group: the upload of the honest member that sends most during Duration.
 	BusiestUpload report.Quantiles `json:"busiest_member_upload_bytes_s"`
 	First         report.Latency   `json:"first_lookups"`
@@ -167,6 +173,10 @@ func MeasureRate(ctx context.Context, loaded *scenario.Scenario, options RateOpt
 func (r *RateResult) summarizeBatches(total *batchResult) {
 	r.Lookups, r.Messages = total.measured.summarize(), map[string]Cost{}
 	count := report.Number(r.Lookups.Count)
+	if r.HotRate > 0 {
+		r.Hot = new(total.hot.summarize().Latency)
+		count += report.Number(r.Hot.Count)
+	}
 	r.Lookups.Cost = computeCost(total.messages.Sum(), count)
 	for name, traffic := range total.messages {
 		r.Messages[name] = computeCost(traffic, count)

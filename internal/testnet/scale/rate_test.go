@@ -55,6 +55,16 @@ func TestMeasureRateReportsEachKindOfLookup(t *testing.T) {
 	assert.Less(t, float64(result.BusiestUpload.Max), groupUpload/2)
 }
 
+func TestMeasureRateMovesAHotKeyToAggregators(t *testing.T) {
+	t.Parallel()
+	s, options := loadSmallCase(t)
+	options.Samples, options.HotRate, options.Duration = 1, 80, time.Second
+	result := measureRate(t, s, options)
+	assert.InDelta(t, 80, result.Hot.Count, 25)
+	assert.InDelta(t, 1, float64(result.Hot.SuccessShare), 0)
+	assert.Positive(t, result.Messages["attestation"].Datagrams)
+}
+
 func TestSplitSamplesKeepsAllGroupsAndFirstLookups(t *testing.T) {
 	var total RateOptions
 	for _, batch := range (RateOptions{Rate: 50, Samples: 10, FirstLookups: 7, Logins: 3}).splitSamples() {
@@ -162,6 +172,7 @@ func TestMeasureRateRejectsInvalidOptions(t *testing.T) {
 		"samples is 129":  func(o *RateOptions) { o.Samples = 129 },
 		"rate is 0":       func(o *RateOptions) { o.Rate = 0 },
 		"rate is NaN":     func(o *RateOptions) { o.Rate = math.NaN() },
+		"with 2 samples":  func(o *RateOptions) { o.HotRate = 1 },
 		"0, 1.5 and 0":    func(o *RateOptions) { o.CrashShare = 1.5 },
 		"-1 logins":       func(o *RateOptions) { o.Logins = -1 },
 		"-1 on each core": func(o *RateOptions) { o.PeersPerCore = -1 },

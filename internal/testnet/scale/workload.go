@@ -61,6 +61,9 @@ func newWorkload(s *study, options RateOptions) *workload {
 	w.findNames()
 	w.selectFaultyMembers()
 	w.scheduleLoad()
+	if w.HotRate > 0 {
+		w.scheduleHotLoad()
+	}
 	at := heartbeatLead + w.Warmup + w.Duration
 	for range w.FirstLookups {
 		w.scheduleClient(at, w.result.first, []keyspace.Key{w.drawKey(w.drawSample())}, w.startWithoutRoutes(false))
@@ -127,26 +130,38 @@ func (w *workload) scheduleLoad() {
 			}
 		}
 	}
+	w.scheduleArrivals(w.Rate*float64(w.Samples), w.result.measured, func(at time.Duration, t *tally) {
+		g := w.drawSample()
+		w.scheduleLookup(at, t, g, func() keyspace.Key { return w.drawKey(g) })
+	})
+}
+
+// scheduleArrivals calls schedule for Poisson arrivals at rate, with measured for those during Duration.
+func (w *workload) scheduleArrivals(rate float64, measured *tally, schedule func(at time.Duration, t *tally)) {
+	end := heartbeatLead + w.computeLoadDuration()
 	for seconds := heartbeatLead.Seconds(); ; {
-		seconds += s.random.ExpFloat64() / (w.Rate * float64(w.Samples))
+		seconds += w.study.random.ExpFloat64() / rate
 		if seconds >= end.Seconds() {
 			return
 		}
 		at, t := time.Duration(seconds*float64(time.Second)), w.unmeasured
 		if offset := at - heartbeatLead - w.Warmup; offset >= 0 && offset < w.Duration {
-			t = w.result.measured
+			t = measured
 		}
-		w.scheduleLookup(at, t, w.drawSample())
+		schedule(at, t)
 	}
 }
 
-func (w *workload) scheduleLookup(at time.Duration, t *tally, g *sample) {
+func (w *workload) scheduleLookup(at time.Duration, t *tally, g *sample, chooseKey func() keyspace.Key) {
 	s := w.study
 	routeAge := s.drawDuration(routing.RouteRefreshInterval)
 	hasRoute := s.random.Float64() < w.CachedShare
-	w.scheduleClient(at, t, []keyspace.Key{w.drawKey(g)}, func(client *peer) {
+	w.scheduleClient(at, t, []keyspace.Key{chooseKey()}, func(client *peer) {
 		client.startAsClient(false, nil)
 		client.loadRow(g.prefix)
+		if s.hot != nil {
+			client.loadAggregatorRows()
+		}
 		if hasRoute {
 			client.node.Router.Add(g.getProof(routeAge))
 		}
