@@ -71,6 +71,7 @@ On 170 **real** processes, whose four cores were 86% busy, 35 reads a second fro
 ## Open
 
 - **500 reads a second from new processes still miss the promise:** the p99 grows from 2.5 to 6.5 s within 25 s. About ten honest monitors must send 1,500 hints a second, and are also the gateways of new clients without UDP.
+  [A ring of the production size](most-popular-key.md) does much better.
   The message of 7fea835f cites only the first 17 s of that run.
   Clients must then bypass the entries. They could remember a popular key for half an hour instead of 10 s, or the directory could name it. Neither is built.
 - All clients of a region choose the same entries. Where the first five collude or are saturated, a read waits 1.2 s for its hint.

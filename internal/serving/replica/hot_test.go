@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
+	"pollen.example/pollen/internal/testnet/knownbug"
 )
 
 // stubTransport has a fixed queue delay, and counts one-way messages.
@@ -152,4 +153,44 @@ func TestMappingsToAggregatorsAreBoundedAndPublic(t *testing.T) {
 		f.send(&message.SignRequest{Address: netip.MustParseAddrPort("192.0.2.2:1")})
 	}
 	require.Equal(t, mappingRate.Burst, stub.sendCount)
+}
+
+// sendSharedReads has readRate new clients a second read one key for secondCount seconds. It returns the hints of the last one.
+func sendSharedReads(t *testing.T, readRate, secondCount int) (hints []*message.KeyHot) {
+	f, _ := newHotFixture(t)
+	f.voter.reads.buildHint = func(_ keyspace.Key, tier message.Tier, count int, _ float64) *message.KeyHot {
+		return &message.KeyHot{Tier: tier, Aggregators: make([]ring.Member, count)}
+	}
+	read := new(message.SharedRead)
+	read.Keys = []keyspace.Key{{}}
+	for index := range secondCount * readRate {
+		if index == (secondCount-1)*readRate {
+			hints = nil
+		}
+		reply := func(hint message.Message) { hints = append(hints, hint.(*message.KeyHot)) }
+		f.voter.ShedSharedRead(&rpc.Request{From: identity.ID{byte(index)}, Reply: reply}, read)
+		f.RunFor(time.Second / time.Duration(readRate))
+	}
+	return hints
+}
+
+func TestHintsGetShorterBeforeTheyNameTheLastTier(t *testing.T) {
+	for readRate, expected := range map[int]*message.KeyHot{
+		150: {Tier: message.TierInnerLeaf, Aggregators: make([]ring.Member, message.MaxSuggestions)},
+		350: {Tier: message.TierInnerLeaf, Aggregators: make([]ring.Member, 1)},
+		500: {Tier: message.TierLeaf, Aggregators: make([]ring.Member, 1)},
+	} {
+		require.Equal(t, expected, sendSharedReads(t, readRate, 4)[0], "%d reads a second", readRate)
+	}
+}
+
+func TestOnsetOfACrowdGetsTheLastTier(t *testing.T) {
+	hints := sendSharedReads(t, 350, 1)
+	require.Equal(t, message.TierLeaf, hints[len(hints)-1].Tier)
+}
+
+// The clients of one region choose the same entries, so one entry can get most reads of a key.
+func TestKnownBugEntryIgnoresReadsOfAKeyAbove400ASecond(t *testing.T) {
+	const readRate = 800
+	knownbug.ExpectMiss(t, "reads that get a hint in one second", len(sendSharedReads(t, readRate, 4)), readRate, 390)
 }

@@ -18,6 +18,8 @@ const (
 	// A direct read of a hot key is shed while hotUploadRate has a backlog of maxVoteBacklog. Signed votes
 	// raise that up to maxSignBacklog.
 	maxVoteBacklog, maxSignBacklog = 100 * time.Millisecond, 300 * time.Millisecond
+	// Below this average of reads a second, a key that exceeds crowdRate is at the onset of a crowd of unknown size.
+	minSustainedReadRate = 150
 )
 
 var (
@@ -30,6 +32,8 @@ var (
 	hintRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 100}
 	// crowdRate replaces tierRates for shared reads. Its burst covers those that arrive while the process waits for a busy processor.
 	crowdRate = ratelimit.Rate{Interval: time.Second / 200, Burst: 64}
+	// fullInnerTierRate is the rate from which a sustained crowd gets the last tier, where a reader asks one leaf at a time.
+	fullInnerTierRate = ratelimit.Rate{Interval: time.Second / 400, Burst: 64}
 	// tierRates holds the shed reads above which hints name each tier, because the one before it is
 	// full. The short burst of the last tier keeps the onset of a crowd away from the others.
 	tierRates = [...]ratelimit.Rate{
@@ -41,11 +45,11 @@ var (
 // readMeter finds hot keys, and the popular ones among those of shared reads.
 type readMeter struct {
 	// Keys with the same last byte count together.
-	keys          [256]ratelimit.RateDetector
-	sharedKeys    *lru.Cache[keyspace.Key, popularity]
-	upload, hints ratelimit.Bucket
-	tiers         [len(tierRates)]ratelimit.RateDetector
-	crowd         ratelimit.RateDetector
+	keys                 [256]ratelimit.RateDetector
+	sharedKeys           *lru.Cache[keyspace.Key, popularity]
+	upload, hints        ratelimit.Bucket
+	tiers                [len(tierRates)]ratelimit.RateDetector
+	crowd, fullInnerTier ratelimit.RateDetector
 	// buildHint is nil until ServeHotKeys has run.
 	buildHint HintFunc
 }
@@ -117,8 +121,13 @@ func (v *Replica) ShedSharedRead(request *rpc.Request, m *message.SharedRead) bo
 	}
 	// Each root that is in use costs the members signed votes, so these readers share them through leaves.
 	tier, count := message.TierInnerLeaf, message.MaxSuggestions
+	exceedsInnerTier := meter.fullInnerTier.CountEvent(now, fullInnerTierRate)
 	if meter.crowd.CountEvent(now, crowdRate) {
-		tier, count = message.TierLeaf, 1
+		// A short hint spares the uplink, and the reader's other entries name further leaves.
+		count = 1
+		if exceedsInnerTier || usage.readRate < minSustainedReadRate {
+			tier = message.TierLeaf
+		}
 	}
 	if meter.hints.Take(now, hintRate) {
 		request.Reply(meter.buildHint(key, tier, count, usage.readRate))
