@@ -50,6 +50,14 @@ The slowest of about 50 reads of the group's other keys took 0.4 to 2.1 s, and 0
 
 At 1,000 a second, the nearest entries reach their upload limit and that of 400 hints a second. Clients must then spread over the entries, or bypass them. Three million peers need 3,700.
 
+## No working aggregator
+
+A model tester found this regression of f447e142 on real processes: with 48 reads a second of one key, and the public members of the only other group paused, the p99 was 3.1 to 3.3 s instead of 0.5 to 0.8. No read failed or was wrong.
+An entry sheds a popular key whether or not any leaf works, and the reader returns to the members only after 2.5 s.
+
+**It is open, and no fix was tried.** An entry could serve a key that is popular but not hot until a probe succeeds. That must be measured in a storm, where many probes fail and early shedding is what keeps the group alive.
+`TestKnownBugPopularKeyWaitsForDeadAggregators` shows it.
+
 ## Tests
 
 `TestHintsGetShorterBeforeTheyNameTheLastTier`, `TestOnsetOfACrowdGetsTheLastTier`, `TestMeasureRateMovesAHotKeyToAggregators`, and the expected failure `TestKnownBugEntryIgnoresReadsOfAKeyAbove400ASecond`.

@@ -13,6 +13,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -97,4 +98,24 @@ func TestBusyProcessorAggregatesOnlyIfForced(t *testing.T) {
 	h.Aggregators[0].Utilization = 0.95
 	require.IsType(t, &message.Busy{}, requestAttestation(h, client, &message.AttestRequest{Key: saved.Key()}))
 	require.IsType(t, &message.AttestAck{}, requestAttestation(h, client, &message.AttestRequest{Key: saved.Key(), IsForced: true}))
+}
+
+func TestKnownBugPopularKeyWaitsForDeadAggregators(t *testing.T) {
+	slowtest.Skip(t)
+	t.Parallel()
+	const readRate = 40
+	h, saved := static.NewHotRing(t, signPresence)
+	static.KillPeers(h.Aggregators)
+	var slowest time.Duration
+	for range 4 * readRate {
+		startedAt := h.Now()
+		h.AddReader(h.Proofs[0]).Client.Get(saved.Key(), lookup.GetOptions{}, func(result lookup.GetResult) {
+			require.NoError(t, result.Err)
+			require.Equal(t, saved.Version(), result.Record.Version())
+			slowest = max(slowest, h.Now()-startedAt)
+		})
+		h.RunFor(time.Second / readRate)
+	}
+	h.RunFor(lookup.DefaultTimeout)
+	knownbug.ExpectMiss(t, "slowest read", slowest, 2*time.Second, 4*time.Second)
 }
