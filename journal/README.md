@@ -47,7 +47,7 @@ Read these first. They explain why Pollen has its present form.
 | Storage | [The log](store.md), [damage and restores](damage-and-restores.md) |
 | Supervisor | [Several supervisors](several-supervisors.md), [genesis load](genesis-load.md), [600,000 peers](supervisor-at-production-size.md), [range health](range-health.md) |
 | Deployment | [Interfaces](application-interfaces.md), [network file updates and capabilities](network-updates.md) |
-| Scale | [Where the time goes at full size](where-the-time-goes.md), [reads](reads-on-saturated-machines.md), [copies](copies-on-saturated-machines.md) and [logins](logins-on-busy-machines.md) on saturated machines, [the cost of writes](write-cost.md), [the ladder](ladder.md), [a healed partition](healed-partition.md), [slots per peer](slots-per-peer.md), [copies behind lookups](copies-behind-lookups.md), [the production ring in a storm](production-storm.md) |
+| Scale | [Where the time goes at full size](where-the-time-goes.md), [reads](reads-on-saturated-machines.md), [copies](copies-on-saturated-machines.md) and [logins](logins-on-busy-machines.md) on saturated machines, [the cost of writes](write-cost.md), [the most popular key](most-popular-key.md), [the ladder](ladder.md), [a healed partition](healed-partition.md), [slots per peer](slots-per-peer.md), [copies behind lookups](copies-behind-lookups.md), [the production ring in a storm](production-storm.md) |
 | Test tools | [Fast tests](fast-tests.md), [simulator](simulator.md), [its processor model](cpu-model.md), [simulation at scale](scale.md), [sampled groups under their whole load](whole-load.md), [the runner's figures](runner-measurements.md), [link emulation](link-emulation.md), [several machines](machines.md), [merging their results](gathering.md), [other DHTs](comparison.md) |
 | Structure | [Splitting `group`, and the size of the product](planner-and-size.md) |
 | Checks and reviews | [Promise check](promise-check.md), [an independent check of the redesigned system](final-verification.md), [attacks on shared rounds and write leaders](attacks-on-rounds.md), [on supervisors, repair and hints](attacks-on-supervisors.md), [on resets, recoveries and copies](attacks-on-recoveries.md), [on the last changes of handoffs, partitions and reads](attacks-on-the-last-changes.md), [10,000 seeds on the final product](final-campaign.md), [writes and resets in the campaign](campaign-writes-and-resets.md), [tests of agreement](agreement-tests.md), [what a passing run proves](runner-verdicts.md), [reviews](reviews.md), [design review](design-review.md), [review of changed tests](review-of-test-changes.md), [scenarios against the previous release](scenario-comparison.md) |
