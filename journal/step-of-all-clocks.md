@@ -95,3 +95,28 @@ A stored hold would not help, because the monotonic clock does not outlast a res
 **Cost.** 12 further requests at such a start, or up to two for each member if several are down.
 
 **Test.** `TestQuickRollingRestartDuringAStepOfAllClocksKeepsLiveValues` keeps 0 of 14 copies without the fix.
+
+## Nor a rolling restart beside a dead member
+
+A model tester restarted six members, a second apart, beside a dead seventh, and lost all values and blobs in 2 of 2 runs.
+
+**Cause.** A query that found a hold waited for all members, so for 4 s beside a dead one. Until then the restarted member reported no hold, and the later ones found too few supporters.
+
+**Fix.** Once a majority has answered, a restarted member adopts the result that the timeouts of the others would give. Each further reply replaces it, so the final hold is the same as before. We did not end the query early: the first replies may be those of a few suspended members.
+
+**Cost.** No further messages. An interim hold that later replies withdraw can be reported to another starting member for up to 4 s. It needs more supporters than the fault limit, like any other.
+
+**Test.** `TestRollingRestartBesideADeadMemberDuringAStepOfAllClocksKeepsLiveValues` keeps 0 of 14 copies without the fix. With it, the tester's script lost nothing in one run on real processes.
+
+## Open: a reset to peers that started during the step
+
+The same tester restarted 55 idle peers during a step, and then reset the range. One run lost all values and blobs, and the other lost all values when two members stopped.
+
+**Cause.** A peer without a slot asks nobody at its start, and has seen no step. Its first measurement asks only the new group, and the loader passes no hold on.
+
+| Option | Verdict |
+|---|---|
+| Every idle peer asks some group at its start | Not built. Such a peer has no sign of a step, so every start in every network would pay 12 requests, also in a storm. That needs a measurement, for which no time was left |
+| The loader passes the old group's hold on | Not built. It needs a new field in the load, and a rule for when to trust it |
+
+**Test.** `TestKnownBugResetToPeersThatStartedDuringAStepOfAllClocksErasesLiveValues` keeps 4 of 14 copies.

@@ -55,3 +55,14 @@ The repeated partitions are `TestKnownBugRepeatedPartitionsLetSeveralAddressesPa
 | An address hid its only member, and held 8 of 22 slots after a restart of the supervisor | Only addresses with several slots were stored | All are stored, which adds about 40 bytes for each member to each saved configuration of a public network | `TestAddressOfASingleMemberIsStored` |
 
 Each test fails without its fix. We did not raise the margin for all groups: one more substitute lets colluders with 5 slots reach 22 in a partition.
+
+## Open: a fourth address
+
+A model tester repeated the move to three servers with a group of 22, in which one single address stayed. The group kept 17 members (6, 5, 5 and 1) beside 12 idle peers. The loss of one server left 11, with no automatic recovery.
+
+**Cause.** With four running addresses, substitutes stop at the margin, which does not cover the largest server at that size. A group of 64 kept exactly its majority of 33 in the same move, in a test of the quota alone.
+
+**Why it stays open.** We considered two rules, and built neither. A limit of four addresses only moves the case to five. A target that covers the loss of the largest address lists further substitutes whenever a few addresses are large,
+and colluders on one side of a partition can be those addresses. We found no rule that gives the servers a slot and colluders none.
+
+**Test.** `TestKnownBugLossOfOneOfThreeServersBesideAFourthAddressLosesTheMajority`.

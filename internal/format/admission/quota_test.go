@@ -157,3 +157,17 @@ func TestKnownBugRepeatedPartitionsLetSeveralAddressesPassTheFaultLimit(t *testi
 	}
 	knownbug.ExpectMiss(t, "slots of three addresses", len(g.joined), 21, 27)
 }
+
+// One single address stays in a group of 22, so the servers get substitutes only up to the margin.
+func TestKnownBugLossOfOneOfThreeServersBesideAFourthAddressLosesTheMajority(t *testing.T) {
+	g := &decliningGroup{running: makePeers(0, 0, 22, 1), idle: makePeers(2, 100, 3, 30)}
+	for len(g.running) > 1 {
+		g.running, g.departed = g.running[3:], append(g.departed, g.running[:3]...)
+		g.fillVacancies(listNewPeers(g.listMembers(), slices.Concat(g.running, g.joined, g.idle)))
+	}
+	lostCount := 0
+	for _, slotCount := range NewQuota(g.joined).held {
+		lostCount = max(lostCount, slotCount)
+	}
+	knownbug.ExpectMiss(t, "members after the loss of one server", len(g.running)+len(g.joined)-lostCount, 12, 11)
+}

@@ -82,7 +82,8 @@ func (p *Pruner) handleHoldRequest(request *rpc.Request, m *message.ErasureHoldR
 
 // queryGroupHold passes to onDone the hold that the group of key has against networkTime, a reading of the present, or
 // an expired one. It sends nothing if the earlier measurements of this peer agree with networkTime.
-func (p *Pruner) queryGroupHold(key keyspace.Key, networkTime time.Time, onDone func(hold, error)) {
+// While it waits for further members, onProgress gets the result that their timeouts would give.
+func (p *Pruner) queryGroupHold(key keyspace.Key, networkTime time.Time, onProgress func(hold), onDone func(hold, error)) {
 	own := p.describeHold(networkTime)
 	if p.options.Transport == nil || own.HasMeasured && own.LagSeconds == 0 {
 		onDone(hold{}, nil)
@@ -95,24 +96,32 @@ func (p *Pruner) queryGroupHold(key keyspace.Key, networkTime time.Time, onDone 
 	}
 	config := proof.Config()
 	query := &holdQuery{
-		pruner: p, config: config, own: own, networkTime: networkTime, startedAt: p.options.Env.Now(), onDone: onDone,
-		slots: p.options.Env.Random().Perm(config.Size()),
+		pruner: p, config: config, own: own, networkTime: networkTime, startedAt: p.options.Env.Now(),
+		onProgress: onProgress, onDone: onDone, slots: p.options.Env.Random().Perm(config.Size()),
 	}
 	query.requestHolds(min(holdSampleSize, config.Size()))
 }
 
 // restoreHold takes over the hold of the group after a restart, in up to attemptCount queries. Otherwise all members could
-// restart, one at a time, before any of them has measured.
+// restart, one at a time, before any of them has measured. It adopts each interim result, since they could also do so
+// before the request to a dead member times out.
 func (p *Pruner) restoreHold(attemptCount int) {
 	prefixes, e := p.options.ListPrefixes(), p.options.Env
 	if len(prefixes) == 0 || attemptCount == 0 || !p.networkTime.IsZero() {
 		return
 	}
-	p.queryGroupHold(prefixes[0].FirstKey(), e.WallTime(), func(groupHold hold, err error) {
+	var adopted hold
+	adoptHold := func(groupHold hold) {
+		p.holds = slices.DeleteFunc(p.holds, func(h hold) bool { return h == adopted })
+		if p.networkTime.IsZero() && e.Now() < groupHold.expiresAt {
+			p.holds, adopted = append(p.holds, groupHold), groupHold
+		}
+	}
+	p.queryGroupHold(prefixes[0].FirstKey(), e.WallTime(), adoptHold, func(groupHold hold, err error) {
 		if err != nil {
 			e.After(time.Second, func() { p.restoreHold(attemptCount - 1) })
-		} else if p.networkTime.IsZero() && e.Now() < groupHold.expiresAt {
-			p.holds = append(p.holds, groupHold)
+		} else {
+			adoptHold(groupHold)
 		}
 	})
 }
@@ -124,6 +133,7 @@ type holdQuery struct {
 	own         *message.ErasureHoldReply
 	networkTime time.Time
 	startedAt   time.Duration
+	onProgress  func(hold)
 	onDone      func(hold, error)
 	// slots is a random permutation. cancels has an entry for each one that was asked.
 	slots   []int
@@ -163,6 +173,9 @@ func (q *holdQuery) addReply(reply *message.ErasureHoldReply, err error) {
 	case isSample && replyCount == holdSampleQuorum || q.withoutHoldCount >= q.config.Majority():
 		q.finish(hold{}, nil)
 	case q.endedCount < q.config.Size():
+		if replyCount >= q.config.Majority() {
+			q.onProgress(q.computeHold())
+		}
 	case replyCount < q.config.Majority():
 		q.finish(hold{}, errHoldUnknown)
 	default:

@@ -14,6 +14,7 @@ import (
 	"pollen.example/pollen/internal/format/ring"
 	"pollen.example/pollen/internal/network/rpc"
 	"pollen.example/pollen/internal/testnet/cluster"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 )
 
@@ -160,4 +161,36 @@ func TestQuickRollingRestartDuringAStepOfAllClocksKeepsLiveValues(t *testing.T) 
 	}
 	r.RunFor(2 * holdTestInterval)
 	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
+}
+
+// All running members restart before the first request to the dead one times out.
+func TestRollingRestartBesideADeadMemberDuringAStepOfAllClocksKeepsLiveValues(t *testing.T) {
+	slowtest.Skip(t)
+	r := startExpiringRange(t, 7, 7)
+	cluster.CrashPeers(r.Peers[6:])
+	r.runWithClockOffset(30*day, 0)
+	for index := range 6 {
+		r.restartPeer(index, 30*day)
+		r.RunFor(700 * time.Millisecond)
+	}
+	r.RunFor(2 * holdTestInterval)
+	r.restartWithClockOffset(6, 30*day)
+	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
+}
+
+// The spare peers have neither seen the step nor asked a group for its hold.
+func TestKnownBugResetToPeersThatStartedDuringAStepOfAllClocksErasesLiveValues(t *testing.T) {
+	slowtest.Skip(t)
+	r := startExpiringRange(t, 7, 7)
+	r.AddPeers(60)
+	r.RunFor(70 * time.Second)
+	r.runWithClockOffset(30*day, 0)
+	for index := 7; index < len(r.Peers); index++ {
+		r.restartPeer(index, 30*day)
+	}
+	r.RunFor(10 * time.Second)
+	require.Equal(t, 7*len(r.records), r.countCopies(r.records...))
+	r.Reset(nil, keyspace.Prefix{}, 0)
+	r.RunFor(2 * holdTestInterval)
+	knownbug.ExpectMiss(t, "copies of live values", r.countCopies(r.records...), 7*len(r.records), 0)
 }

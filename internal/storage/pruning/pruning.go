@@ -144,7 +144,7 @@ func (p *Pruner) measureIfDue(key keyspace.Key) {
 			return
 		}
 		localTime, measuredAt := e.WallTime(), e.Now()
-		p.queryGroupHold(key, networkTime, func(groupHold hold, err error) {
+		p.queryGroupHold(key, networkTime, func(hold) {}, func(groupHold hold, err error) {
 			p.isMeasuring, p.failedAt = false, e.Now()
 			if err != nil {
 				return
