@@ -33,4 +33,24 @@ A model tester showed on real processes that the group still shrank to 4 with tw
 **What failed.** A sample that was being drawn when the probation ended lacked the new peers, so it is drawn again. With shards, the second draw waits for three polls, or the list had 5 peers.
 
 **Test.** `TestOrdererWithoutTheListDoesNotShrinkAGroupBesidePeersOnProbation` fails without the fix for 2, 3 and 6 supervisors, and for the restart with 2 of 6 seeds.
-With it, 79 of the 80 runs of seeds 0 to 19 pass. With seed 9 and six supervisors, the list of seven is signed 2 s before the first request, but the survivors keep their plan of four until the orderer gives in. We have not found out why.
+With it, 79 of the 80 runs of seeds 0 to 19 pass. With seed 9 and six supervisors, the list of seven is signed 2 s before the first request, but the survivors keep their plan of four until the orderer gives in.
+
+## A deferred list is not used in a recovery
+
+This is the cause of that failure. It is open, because it was found after the last change to the product.
+
+**Cause.** A member that suspects several others defers a pushed list, so that the learners of the current one can finish (`deferList`). It accepts that list only when a handoff starts, and a stalled group starts none.
+The member has acknowledged the list, so the supervisor does not send it again. The trace of seed 9:
+
+| Time (s) | Event |
+|---|---|
+| 141.8 | The signer ends the probation. The orderer will postpone a shrink until 15 s after this, not after the first request |
+| 144.8 | Three survivors defer the list of seven |
+| 145.6 | The group stalls, and plans four members from the old list |
+| 154.2 | The first survivor accepts the list. Members that lack candidates ask for one only at random |
+| 157.5 | A majority has signed a plan of seven |
+| 157.7 | The orderer's postponement has ended, and it orders the pending plan of four |
+
+**A fix that is not applied.** `checkStall` calls `m.manager.acceptList(m.deferredList)` once the group is stalled. The test above then passes with all of seeds 0 to 19, and the survivors in the new test request seven members with each of them. No other test was run with it.
+
+**Test.** `TestKnownBugSurvivorsPlanASmallerGroupBesideADeferredList` delivers a list between the suspicions and the stall, while no supervisor runs. The survivors request four members with all of seeds 0 to 19.

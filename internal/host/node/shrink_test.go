@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pollen.example/pollen/internal/format/message"
 	"pollen.example/pollen/internal/format/ring"
+	"pollen.example/pollen/internal/host/node"
 	"pollen.example/pollen/internal/testnet/cluster"
 	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
@@ -81,4 +83,41 @@ func TestOrdererWithoutTheListDoesNotShrinkAGroupBesidePeersOnProbation(t *testi
 			n.RequireAllSaved()
 		})
 	}
+}
+
+// A list that arrives between the suspicions and the stall is deferred until a handoff, which a stalled group never starts.
+// The group shrinks if the survivors do not fetch that list again before the orderer stops postponing their request.
+func TestKnownBugSurvivorsPlanASmallerGroupBesideADeferredList(t *testing.T) {
+	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
+	config := n.WaitUntilHealthy(time.Minute)[0]
+	n.RunFor(time.Minute)
+	n.AddPeers(3)
+	members := n.ListMembers(config)
+	survivors := members[3:]
+	// A client with the supervisor's key sends the only further list.
+	n.SupervisorHost.Kill()
+	sender := n.StartNode(n.AddHost("sender", n.MakeAddress(1000)), node.Options{Key: n.SupervisorKey})
+	list := n.SignList(config, ring.ResizeNone, slices.Concat(survivors, n.ListSparePeers(config)))
+	plannedSize := 0
+	n.IsWithheld = func(_ *testPeer, m message.Message) bool {
+		if request, isRequest := m.(*message.OrderRequest); isRequest {
+			plannedSize = max(plannedSize, request.Config.Size())
+		}
+		return false
+	}
+
+	cluster.CrashPeers(members[:3])
+	require.True(t, n.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(survivors, func(peer *testPeer) bool { return peer.Groups.Statuses()[0].Suspects.Count() < 2 })
+	}))
+	for _, peer := range survivors {
+		require.False(t, peer.Groups.Statuses()[0].Stalled)
+		sender.Transport.Send(peer.Status().Contact, &message.Assignment{Proof: peer.Groups.Proofs()[0], List: list})
+	}
+	n.RunFor(30 * time.Second)
+	knownbug.ExpectMiss(t, "size of the largest requested successor", plannedSize, 7, 4)
+
+	n.RestartSupervisor()
+	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
+	n.RequireAllSaved()
 }

@@ -19,14 +19,20 @@ func (c *Cluster) SendToRange(key keyspace.Key, m message.Message) {
 	}
 }
 
-// SendList gives the members of config a new list, which repeats candidates.
-func (c *Cluster) SendList(config *ring.Config, resize ring.Resize, candidates []*Peer) *ring.CandidateList {
+// SignList returns a new list for config, which repeats candidates.
+func (c *Cluster) SignList(config *ring.Config, resize ring.Resize, candidates []*Peer) *ring.CandidateList {
 	list := &ring.CandidateList{Prefix: config.Prefix, Number: uint64(c.WallTime().UnixMilli()), Size: uint8(config.Size()), Resize: resize}
 	for index := range list.ReserveStart() + len(candidates) {
 		peer := candidates[index%len(candidates)]
 		list.Candidates = append(list.Candidates, ring.Contact{ID: peer.Key.ID(), Address: peer.Host.Address()})
 	}
 	list.Sign(c.Parameters.ID, c.SupervisorKey)
+	return list
+}
+
+// SendList gives the members of config a list from SignList.
+func (c *Cluster) SendList(config *ring.Config, resize ring.Resize, candidates []*Peer) *ring.CandidateList {
+	list := c.SignList(config, resize, candidates)
 	c.SendToRange(config.Prefix.FirstKey(), &message.Assignment{Proof: ring.Countersign(c.SupervisorKey, config), List: list})
 	return list
 }
