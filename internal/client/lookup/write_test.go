@@ -15,6 +15,7 @@ import (
 	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/serving/replica"
 	"pollen.example/pollen/internal/testnet/cluster/static"
+	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -205,8 +206,9 @@ func TestBulkWriteSharesQueriesAsFarAsTheUplinksOfAQuorumAllow(t *testing.T) {
 	}
 }
 
-// A vote names only one superseded record of a query.
-func TestSupersededRecordsDoNotStopTheOthersOfABulkWrite(t *testing.T) {
+// countSavedBesideSuperseded writes 300 records, of which 270 are superseded, with oneWayDelay on each link.
+// It returns how many of the other 30 a quorum holds.
+func countSavedBesideSuperseded(t *testing.T, oneWayDelay time.Duration) (savedCount int) {
 	c := static.New(t)
 	members := c.AddMembers(7)
 	proof := c.StartGroup("*", 1, members)
@@ -222,9 +224,21 @@ func TestSupersededRecordsDoNotStopTheOthersOfABulkWrite(t *testing.T) {
 	}
 	require.NoError(t, c.Write(c.AddReader(proof), newer...))
 	writer := c.AddReader(proof)
-	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) { c.Deliver(250*time.Millisecond, packet) })
+	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) { c.Deliver(oneWayDelay, packet) })
 	require.ErrorIs(t, c.Write(writer, republished...), lookup.ErrSuperseded)
 	for _, r := range expected {
-		require.GreaterOrEqual(t, static.CountHolders(members, r), 5, r.Name)
+		if static.CountHolders(members, r) >= 5 {
+			savedCount++
+		}
 	}
+	return savedCount
+}
+
+// A vote names only one superseded record of a query.
+func TestSupersededRecordsDoNotStopTheOthersOfABulkWrite(t *testing.T) {
+	require.Equal(t, 30, countSavedBesideSuperseded(t, 250*time.Millisecond))
+}
+
+func TestKnownBugSupersededRecordsStopTheOthersOfADistantBulkWrite(t *testing.T) {
+	knownbug.ExpectMiss(t, "saved records", countSavedBesideSuperseded(t, 500*time.Millisecond), 30, 10)
 }
