@@ -312,6 +312,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [Never shrinking a group loses ranges (T5, T12, T21; open)](never-shrinking-groups.md)
 - [T9: a replaced group saved writes that were lost](writes-of-a-replaced-group.md)
 - [T9: the write-back retired the restored entries of an inbox](write-back-retired-restored-entries.md)
+- [A supervisor that is restored during a reset grants no lease (open, from the fix of T10)](restore-during-a-reset.md)
 - [T10 and T15: an outdated network file undid a reset](outdated-list-of-resets.md)
 - [T12, T21: the campaign counts a shrunk group as an open bug](campaign-counts-shrunk-groups.md)
 - [A signed put with a stale sequence was reported as saved (T13, T31)](unchecked-fresh-sequence.md)
@@ -335,6 +336,7 @@ N, J and T are the IDs of the list of known bugs at that commit. Entries without
 - [A slow clock of the command dropped the survivors' records](reset-slow-clock.md)
 - [A survivor that returned just before the commit of a rollback was not read](survivor-returns-before-the-commit.md)
 - [After a move, CreateInbox timed out on an inbox with a backlog](create-inbox-with-a-backlog.md)
+- [After its own outage, a client asks only a dead entry point (open)](dead-entry-point-after-an-outage.md)
 - [An export from directories claimed more than it had](incomplete-export-of-directories.md)
 - [Concurrent deletions hid a blob](coalesced-deletions-hide-a-blob.md)
 - [Dead members slowed the confirmation of a restored supervisor](slow-confirmation.md)

@@ -37,7 +37,7 @@ With it, 79 of the 80 runs of seeds 0 to 19 pass. With seed 9 and six supervisor
 
 ## A deferred list is not used in a recovery
 
-This is the cause of that failure. It is open, because it was found after the last change to the product.
+This is the cause of that failure.
 
 **Cause.** A member that suspects several others defers a pushed list, so that the learners of the current one can finish (`deferList`). It accepts that list only when a handoff starts, and a stalled group starts none.
 The member has acknowledged the list, so the supervisor does not send it again. The trace of seed 9:
@@ -51,6 +51,6 @@ The member has acknowledged the list, so the supervisor does not send it again. 
 | 157.5 | A majority has signed a plan of seven |
 | 157.7 | The orderer's postponement has ended, and it orders the pending plan of four |
 
-**A fix that is not applied.** `checkStall` calls `m.manager.acceptList(m.deferredList)` once the group is stalled. The test above then passes with all of seeds 0 to 19, and the survivors in the new test request seven members with each of them. No other test was run with it.
+**Fix.** `checkStall` calls `m.manager.acceptList(m.deferredList)` once the group is stalled. The test above then passes with all of seeds 0 to 19, and the survivors in the new test request seven members with each of them.
 
-**Test.** `TestKnownBugSurvivorsPlanASmallerGroupBesideADeferredList` delivers a list between the suspicions and the stall, while no supervisor runs. The survivors request four members with all of seeds 0 to 19.
+**Test.** `TestSurvivorsPlanWithADeferredList` delivers a list between the suspicions and the stall, while no supervisor runs. Without the fix, the survivors request four members with all of seeds 0 to 19.

@@ -86,8 +86,8 @@ func TestOrdererWithoutTheListDoesNotShrinkAGroupBesidePeersOnProbation(t *testi
 }
 
 // A list that arrives between the suspicions and the stall is deferred until a handoff, which a stalled group never starts.
-// The group shrinks if the survivors do not fetch that list again before the orderer stops postponing their request.
-func TestKnownBugSurvivorsPlanASmallerGroupBesideADeferredList(t *testing.T) {
+// The survivors must therefore accept it at the stall.
+func TestSurvivorsPlanWithADeferredList(t *testing.T) {
 	n := startNetwork(t, 7, 7, 0, cluster.DisableResizes)
 	config := n.WaitUntilHealthy(time.Minute)[0]
 	n.RunFor(time.Minute)
@@ -115,7 +115,7 @@ func TestKnownBugSurvivorsPlanASmallerGroupBesideADeferredList(t *testing.T) {
 		sender.Transport.Send(peer.Status().Contact, &message.Assignment{Proof: peer.Groups.Proofs()[0], List: list})
 	}
 	n.RunFor(30 * time.Second)
-	knownbug.ExpectMiss(t, "size of the largest requested successor", plannedSize, 7, 4)
+	require.Equal(t, 7, plannedSize, "size of the largest requested successor")
 
 	n.RestartSupervisor()
 	n.WaitUntilHealthy(10*time.Minute, func(configs []*ring.Config) bool { return configs[0].Size() == 7 })
