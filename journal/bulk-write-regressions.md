@@ -10,13 +10,15 @@
 **Cost.** A writer with the default limit sends about 76 queries for 240 records of 950 bytes again, not 28.
 A writer whose raised limit far exceeds its uplink, such as an operator's tool on a slow link, can still send large queries. We did not measure that case.
 
+## Over a long path
+
+A second model tester found this and the next bug on real processes, at a round trip of 300 ms.
+
+**Superseded records still stopped the others.** `Publish` saved 5 to 22 of the 30 valid records in eight runs. At ee4d0d63 it saved all in seven runs of eight, so this is a regression. At 100 and 200 ms it saves all.
+A rejection was no progress for the 10 s deadline, and a queued batch kept the deadline from when it was queued. A contested round now counts as progress, and a batch that has not started queues again if the deadline has moved.
+`TestSupersededRecordsDoNotStopTheOthersOfABulkWrite` saves 7 of 30 without that, and all with it. It now uses the default timeout: its first form set one minute, which 270 rejections at a round trip of 1 s exceed in any case.
+
 ## Open
-
-A second model tester found both of these on real processes, at a round trip of 300 ms, too late for a fix.
-
-**Superseded records still stop the others.** `Publish` saved 5 to 22 of the 30 valid records in eight runs. At ee4d0d63 it saved all in seven runs of eight, so this is a regression. At 100 and 200 ms it saves all.
-From reading, a rejection is no progress for the 10 s deadline, and the parts of a split prepare queue behind all other batches.
-On virtual time it needs a longer path: all 30 are saved at a round trip of 500 ms, about 22 at 800 ms, and about 17 at 1 s, which is `TestKnownBugSupersededRecordsStopTheOthersOfADistantBulkWrite`.
 
 **A second bulk process from one address is refused.** With TCP blocked, the first process published and read 300 records of one byte. In the second, 176 to 249 of 300 reads timed out, and from the third on `Publish` failed too, in 3 of 3 runs.
 The same program passed from another address, and no answer was wrong. Members send `busy`, so the tester suspects a budget for each source. The cause is not traced, and there is no test.

@@ -49,11 +49,20 @@ func (j *writeJob) startBatch(records []*record.Record, isPrepared bool) {
 		prefix = cached.Config.Prefix
 	}
 	_, size := countFitting(records, prefix, j.selectQueryLimit(prefix), estimateSize)
-	b.cancelRound = c.env.After(j.deadline.at-c.env.Now(), func() { j.replaceBatch(b, newQueueTimeoutError(key)) })
-	b.releaseWindow = c.writes.Enqueue(records[0], key, size, j.deadline.at, func(err error) {
+	deadline := j.deadline.at
+	// A batch that has not started queues again if the progress of the others has extended the deadline.
+	failOrRequeue := func(err error) {
+		if j.deadline.at > deadline {
+			j.replaceBatch(b, nil, records)
+		} else {
+			j.replaceBatch(b, err)
+		}
+	}
+	b.cancelRound = c.env.After(deadline-c.env.Now(), func() { failOrRequeue(newQueueTimeoutError(key)) })
+	b.releaseWindow = c.writes.Enqueue(records[0], key, size, deadline, func(err error) {
 		b.cancelRound()
 		if err != nil {
-			j.replaceBatch(b, err)
+			failOrRequeue(err)
 		} else {
 			b.awaitRoute()
 		}
@@ -201,6 +210,10 @@ func (b *batch) startRound(r *round) {
 // handleFailure splits b if the round has failed because of culprit, or else fails all its records.
 func (b *batch) handleFailure(rejected *record.Record, result roundResult) {
 	j, index := b.job, slices.Index(b.records, rejected)
+	if errors.Is(result.err, errContested) && len(j.batches) > 1 {
+		// The votes have ended one record or split it off, so the others are closer to their turn.
+		j.deadline.noteProgress()
+	}
 	switch {
 	case errors.Is(result.err, errSeveralQueries):
 		j.replaceBatch(b, nil, b.records[:index], b.records[index:])

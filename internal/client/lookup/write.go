@@ -16,7 +16,7 @@ import (
 
 // WriteOptions control one Write or Put.
 type WriteOptions struct {
-	// Timeout limits the whole write. Zero selects DefaultTimeout, which counts from the latest saved record.
+	// Timeout limits the whole write. Zero selects DefaultTimeout, which counts from the latest saved or superseded record.
 	Timeout time.Duration
 	// Lifetime, if positive, makes the record of a Put expire that long after the network time.
 	Lifetime time.Duration

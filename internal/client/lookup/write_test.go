@@ -15,7 +15,6 @@ import (
 	"pollen.example/pollen/internal/network/transport"
 	"pollen.example/pollen/internal/serving/replica"
 	"pollen.example/pollen/internal/testnet/cluster/static"
-	"pollen.example/pollen/internal/testnet/knownbug"
 	"pollen.example/pollen/internal/testnet/slowtest"
 	"pollen.example/pollen/internal/testnet/virtual"
 )
@@ -225,7 +224,10 @@ func countSavedBesideSuperseded(t *testing.T, oneWayDelay time.Duration) (savedC
 	require.NoError(t, c.Write(c.AddReader(proof), newer...))
 	writer := c.AddReader(proof)
 	c.SetLink(func(_ *virtual.Host, packet virtual.Packet) { c.Deliver(oneWayDelay, packet) })
-	require.ErrorIs(t, c.Write(writer, republished...), lookup.ErrSuperseded)
+	var writeErr error
+	writer.Client.Write(republished, lookup.WriteOptions{}, func(err error) { writeErr = err })
+	require.True(t, c.RunUntil(5*time.Minute, func() bool { return writeErr != nil }))
+	require.ErrorIs(t, writeErr, lookup.ErrSuperseded)
 	for _, r := range expected {
 		if static.CountHolders(members, r) >= 5 {
 			savedCount++
@@ -237,8 +239,5 @@ func countSavedBesideSuperseded(t *testing.T, oneWayDelay time.Duration) (savedC
 // A vote names only one superseded record of a query.
 func TestSupersededRecordsDoNotStopTheOthersOfABulkWrite(t *testing.T) {
 	require.Equal(t, 30, countSavedBesideSuperseded(t, 250*time.Millisecond))
-}
-
-func TestKnownBugSupersededRecordsStopTheOthersOfADistantBulkWrite(t *testing.T) {
-	knownbug.ExpectMiss(t, "saved records", countSavedBesideSuperseded(t, 500*time.Millisecond), 30, 10)
+	require.Equal(t, 30, countSavedBesideSuperseded(t, 500*time.Millisecond), "the rejections outlast the timeout")
 }
