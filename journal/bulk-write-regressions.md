@@ -17,6 +17,7 @@ A second model tester found this and the next bug on real processes, at a round 
 **Superseded records still stopped the others.** `Publish` saved 5 to 22 of the 30 valid records in eight runs. At ee4d0d63 it saved all in seven runs of eight, so this is a regression. At 100 and 200 ms it saves all.
 A rejection was no progress for the 10 s deadline, and a queued batch kept the deadline from when it was queued. A contested round now counts as progress, and a batch that has not started queues again if the deadline has moved.
 `TestSupersededRecordsDoNotStopTheOthersOfABulkWrite` saves 7 of 30 without that, and all with it. It now uses the default timeout: its first form set one minute, which 270 rejections at a round trip of 1 s exceed in any case.
+In one rerun of the tester's script, 28 of the 30 were readable. We did not trace the other two; a round that has started still keeps its deadline.
 
 ## Open
 

@@ -243,7 +243,7 @@ The fourth run also had a shorter calm phase. Single runs on different machines 
 | Datagrams per peer-second, worst minute | 28 | **24** | 20 |
 | The same with a third of 130 machines cut off | 44 | Not run; **40** [in a simulation](silent-peers.md) that had 43 | 24 |
 
-[The alternating runs](../reports/alternating.md) have the two targets for 1,600 peers.
+In [alternating runs](../reports/alternating.md) with 1,600 peers on 32 cores, the median lookup fell from 255 ms at 078f0318 to 231, against a target of 248. The processor time fell from 4,458 to **3,292 s**, against 2,738.
 
 | Phase | Limit, s | 50%; 90%; last machine, s | Peers computing | Peers sending and writing | Network and runner | Stolen | Awaiting the disk | Idle, and for what | Why the last were last |
 |---|--:|--:|--:|--:|--:|--:|--:|---|---|
