@@ -12,3 +12,8 @@ Each ended at its timeout of 30 s, three with "no query sent" and one with no vo
 The fixes of the address quota, of the rehearsed restore, of `ReceiveEntries` and of the inbox write-back came after this run.
 
 **The campaign** ran 556 seeds from 9000001 on eac44c9d. None failed, and one met the listed bug of a successor without a majority. 52 left the assumptions, and none of those broke an invariant.
+
+## The next run
+
+It passed at 80fa3dc9, with 153,660 operations on a busy machine, after [two fixes of the read window](read-window-pauses-outlast-their-cause.md). One run does not prove that either was the cause.
+Three small changes of the product followed it: 36aed499, 743ee801, and the progress of bulk writes.
