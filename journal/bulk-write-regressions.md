@@ -18,6 +18,8 @@ A second model tester found this and the next bug on real processes, at a round 
 A rejection was no progress for the 10 s deadline, and a queued batch kept the deadline from when it was queued. A contested round now counts as progress, and a batch that has not started queues again if the deadline has moved.
 `TestSupersededRecordsDoNotStopTheOthersOfABulkWrite` saves 7 of 30 without that, and all with it. It now uses the default timeout: its first form set one minute, which 270 rejections at a round trip of 1 s exceed in any case.
 In one rerun of the tester's script, 28 of the 30 were readable. We did not trace the other two; a round that has started still keeps its deadline.
+A third model tester confirmed that cause, and saw as few as 12 saved beside two paused members. It also showed that this fix runs for minutes without a quorum, because one member's vote splits a batch.
+That is open. Counting only the rejection of a single record is the likely fix, but two tests that we wrote for it passed without it too.
 
 ## Open
 

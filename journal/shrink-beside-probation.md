@@ -54,3 +54,5 @@ The member has acknowledged the list, so the supervisor does not send it again. 
 **Fix.** `checkStall` calls `m.manager.acceptList(m.deferredList)` once the group is stalled. The test above then passes with all of seeds 0 to 19, and the survivors in the new test request seven members with each of them.
 
 **Test.** `TestSurvivorsPlanWithADeferredList` delivers a list between the suspicions and the stall, while no supervisor runs. Without the fix, the survivors request four members with all of seeds 0 to 19.
+
+**Still open.** With six supervisors, a model tester saw the group shrink in 3 of 10 real runs with this fix, and in 4 of 8 without. No new list was signed before the order. The cause is not traced.
